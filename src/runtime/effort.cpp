@@ -1,6 +1,7 @@
 #include "runtime/effort.h"
 
 #include "base/thresholds.h"
+#include "comm/collectives/setup.h"
 
 namespace tessel::runtime {
 namespace {
@@ -54,12 +55,30 @@ bool split_long_iteration(Worker& worker, const plan::Iteration& step) {
     return false;
   progress.splits.last = ++progress.iterations;
   ++progress.splits.count;
-  progress.splits.effort_ns = 0;
+  progress.splits.effort_ns = progress.interim = 0;
+  move_spectra_back(worker, step);
+  return true;
+}
+
+void move_spectra_back(Worker& worker, const plan::Iteration& step) {
   for (const plan::ArrayId id : step.live)
     if (const SharedInstance& array = worker.instances.name(id);
         array && worker.plan.arrays[id].stays_transposed)
       worker.instances.follow_registry(*array);
-  return true;
+}
+
+bool OverdueWatch::is_save_overdue(Worker& worker) {
+  constexpr auto kLeastWait = std::chrono::milliseconds(20);
+  constexpr std::int64_t kMostTrips = 256;  // In case they become much longer.
+  if (--trips_left_ > 0) return false;
+
+  const auto now = std::chrono::steady_clock::now();
+  const bool are_quick = now - std::exchange(last_conference_, now) < kLeastWait;
+  std::int64_t trips = are_quick ? std::min(2 * trips_, kMostTrips) : 1;
+  if (worker.team.rank() != 0 || worker.host.is_save_overdue()) trips = 0;
+  trips_left_ = collectives::max_of_all(worker.team, trips);
+  trips_ = std::max<std::int64_t>(trips_left_, 1);
+  return trips_left_ == 0;
 }
 
 }  // namespace tessel::runtime

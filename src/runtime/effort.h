@@ -6,6 +6,8 @@
 // it, and 50 iterations still last about a period.
 #pragma once
 
+#include <chrono>
+
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
@@ -16,5 +18,20 @@ void add_effort(Worker& worker, const plan::Step& step);
 /// Ends an iteration here if the one under way has become long, and if so little is live that a
 /// save would cost a small part of it. Returns whether it did.
 bool split_long_iteration(Worker& worker, const plan::Iteration& step);
+
+/// Comes before any save inside a trip, since a snapshot has only the registry's layouts.
+void move_spectra_back(Worker& worker, const plan::Iteration& step);
+
+/// Nobody can price an extern function. So in a program that has one, the workers confer after some
+/// trips of each inner loop, and make an interim save if rank 0's host says that one is overdue.
+class OverdueWatch {
+ public:
+  /// Collective, and the same on all workers.
+  bool is_save_overdue(Worker& worker);
+
+ private:
+  std::int64_t trips_ = 1, trips_left_ = 0;  // From one conference to the next.
+  std::chrono::steady_clock::time_point last_conference_;
+};
 
 }  // namespace tessel::runtime

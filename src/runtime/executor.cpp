@@ -28,7 +28,7 @@ Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instance
 void Executor::run(Meter& meter) try {
   Progress& progress = worker_.progress;
   job::Whereabouts* const whereabouts = worker_.host.whereabouts();
-  if (!progress.is_at_a_split()) make_due_changes();
+  if (!progress.is_at_a_split() && progress.interim == 0) make_due_changes();
   const std::size_t end = worker_.plan.steps.size();
   while (progress.next.value < end && !(is_survey_ && progress.iterations > 0)) {
     const plan::StepId step = progress.next;
@@ -150,11 +150,16 @@ void Executor::execute(const plan::Return& result) {
 void Executor::execute(const plan::Iteration& iteration) {
   using enum plan::Iteration::Marks;
   Progress& progress = worker_.progress;
+  if (worker_.loops.is_at_interim()) return save_interim(iteration);
+  const bool may_split = iteration.may_split && takes_snapshots_;
   const bool is_left = iteration.is_last && worker_.frame.get<bool>(*iteration.is_last);
   const auto marks = is_left ? outer_trip_start : iteration.marks;
-  if (!progress.pass(marks) &&
-      !(iteration.may_split && takes_snapshots_ && split_long_iteration(worker_, iteration))) {
-    if (marks == outer_trip) make_due_changes();
+  if (!progress.pass(marks) && !(may_split && split_long_iteration(worker_, iteration))) {
+    if (marks == outer_trip)
+      make_due_changes();
+    else if (may_split && !worker_.plan.externs.empty() &&
+             kept_[current_].overdue.is_save_overdue(worker_))
+      save_interim(iteration);
     return;
   }
   if (iteration.marks == outer_trip)
@@ -167,6 +172,14 @@ void Executor::execute(const plan::Iteration& iteration) {
       progress.iterations, [this, &iteration] { return begin_save(iteration); },
       [this] { worker_.team.endpoint().progress(); });
   if (!progress.is_at_a_split()) make_due_changes();
+}
+
+void Executor::save_interim(const plan::Iteration& iteration) {
+  ++worker_.progress.interim;
+  move_spectra_back(worker_, iteration);
+  worker_.host.save_interim(
+      worker_.progress.point(), [this, &iteration] { return begin_save(iteration); },
+      [this] { worker_.team.endpoint().progress(); });
 }
 
 void Executor::execute(const plan::Members& members) {

@@ -6,6 +6,7 @@
 
 #include "base/thresholds.h"
 #include "data/dense/indirect.h"
+#include "runtime/effort.h"
 #include "runtime/fetching_sweeper.h"
 #include "runtime/fourier_step.h"
 #include "runtime/line_sweeper.h"
@@ -39,6 +40,7 @@ class Executor {
     std::unique_ptr<dense::Gather> gather;
     std::unique_ptr<dense::Scatter> scatter;
     std::unique_ptr<dense::ScatterAdd> scatter_add;
+    OverdueWatch overdue;
     bool has_run = false;
   };
 
@@ -73,6 +75,7 @@ class Executor {
   /// The other kinds keep nothing from one time to the next.
   void execute(const auto& step) { run_step(worker_, step); }
 
+  void save_interim(const plan::Iteration& iteration);
   job::Snapshot begin_save(const plan::Iteration& iteration);
   /// Runs the current step, a plan::Lines, and those after it that share its pass.
   void run_lines();

@@ -22,7 +22,8 @@ enum Key : std::uint64_t {
   kTenuresKey,
   kInputsKey,
   kChangesKey,
-  kSplitsKey
+  kSplitsKey,
+  kInterimKey
 };
 /// The pages of the list of writes, beyond any array's keys.
 constexpr std::uint64_t kFirstPageKey = std::uint64_t{1} << 62;
@@ -424,6 +425,8 @@ Restored restore(Worker& worker, std::span<const job::SavedImage> images, Aim ai
   static_cast<Course&>(worker.progress) = control.progress.value;
   if (aim == Aim::resume)
     worker.progress.splits = decode<Plain<Progress::Splits>>(from_tile_0(kSplitsKey)).value;
+  if (const Bytes interim = from_tile_0(kInterimKey); !interim.empty())
+    worker.progress.interim = decode<std::int64_t>(interim);
   // This comes first, so that no write of another history is reported.
   if (const Bytes changes = from_tile_0(kChangesKey); !changes.empty())
     worker.changes = decode<job::Changes>(changes);
@@ -457,7 +460,7 @@ Restored restore(Worker& worker, std::span<const job::SavedImage> images, Aim ai
   UnreadInputs unread;
   for (const SavedInstance& saved : control.instances) {
     if (aim == Aim::read && saved.file)
-      unread[worker.instances.all().at(saved.serial)] = *saved.file;
+      unread[worker.instances.all().at(saved.serial)] = {*saved.file, [&worker, images, saved] { ValueLoader(worker, images, saved).load(); }};
     else
       ValueLoader(worker, images, saved).load();
   }
@@ -469,8 +472,9 @@ Restored restore(Worker& worker, std::span<const job::SavedImage> images, Aim ai
 }  // namespace
 
 job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
-  const std::int64_t now = worker.progress.iterations;
-  const std::string header = encoding::encode(Header{now, {worker.traps.first_noted()}});
+  const std::uint64_t now = worker.progress.point().word();
+  const std::string header =
+      encoding::encode(Header{worker.progress.iterations, {worker.traps.first_noted()}});
   job::Snapshot snapshot{.passes = worker.progress.passes};
   for (TileId tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile)
     snapshot.images.push_back({tile, {piece_of(kHeaderKey, now, header)}});
@@ -483,6 +487,8 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
     pieces.push_back(piece_of(kInputsKey, now, encode_inputs(worker)));
     pieces.push_back(piece_of(kSplitsKey, now,
                               encoding::encode(Plain<Progress::Splits>{worker.progress.splits})));
+    if (worker.progress.interim > 0)
+      pieces.push_back(piece_of(kInterimKey, now, encoding::encode(worker.progress.interim)));
     if (!worker.changes.empty())
       pieces.push_back(piece_of(kChangesKey, now, encoding::encode(worker.changes)));
     pieces.push_back(piece_of(kFrameKey, now, {worker.frame.data(), worker.frame.bytes().size()}));

@@ -22,9 +22,13 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration);
 /// Collective, on workers that have run no step. Returns how paths have changed since the save.
 files::Relocation restore(Worker& worker, std::span<const job::SavedImage> images);
 
-/// The same, but only as far as the variables go. The arrays that are still as they were read get
+struct UnreadInput : files::Location {
+  std::function<void()> load;  // From the checkpoint's copy, or else from the file. Collective.
+};
+
+/// Like `restore`, but only as far as the variables go. The arrays that are still as they were read get
 /// no values, and are returned.
-using UnreadInputs = std::map<const Instance*, files::Location>;
+using UnreadInputs = std::map<const Instance*, UnreadInput>;
 UnreadInputs restore_for_export(Worker& worker, std::span<const job::SavedImage> images);
 
 }  // namespace tessel::runtime

@@ -13,7 +13,7 @@ bool Progress::pass(plan::Iteration::Marks marks) {
                     (marks == inner_trip && ++inner_trips == plan::Iteration::kInnerTrips);
   if (!ends) return false;
   ++iterations;
-  splits.effort_ns = 0;
+  splits.effort_ns = interim = 0;
   inner_trips = outer_trips_started = 0;
   return true;
 }

@@ -78,9 +78,11 @@ struct Progress : Course {
     std::int64_t count = 0;      // The iterations that effort has ended, or a member's own loops.
   };
   Splits splits;
+  std::int64_t interim = 0;  // As in job::Point.
 
   explicit Progress(const job::Job& job) : splits{job.first_period_s} {}
 
+  job::Point point() const { return {iterations, interim}; }
   /// The iterations that depend on no option. Only these may decide anything that reaches a result.
   std::int64_t trips() const { return iterations - splits.count; }
   /// Of the iteration that has just ended. The passes take it that no tunable changes at a split.

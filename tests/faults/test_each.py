@@ -9,7 +9,7 @@ import pytest
 from support import events_in, files_in, wait_until
 
 # `visit` notes a number in the file `visits`, and `await_visit` waits until somebody has.
-# `hold` lasts while that file exists. The first process to `strike` a number kills itself or its machine.
+# `hold` lasts, and `dawdle` is slow, while the file `hold` exists. The first process to `strike` a number kills itself or its machine.
 # Members that another waits for take a `nap`, since one of under 5 ms may be dealt to a worker that is busy.
 LIBRARY = """
 #include <fcntl.h>
@@ -36,12 +36,13 @@ long hold(long unused) {
   while (access("FOLDER/hold", F_OK) == 0) usleep(2000);
   return 0;
 }
+long dawdle(long unused) { return access("FOLDER/hold", F_OK) == 0 ? usleep(50000) : 0; }
 long strike(long number) {
   if (getenv("STRIKE") && mark(number, O_CREAT | O_EXCL)) kill(number == 150 ? 0 : getpid(), SIGKILL);
   return 0;
 }
 """
-PRELUDE = "".join(f'extern fn {name}(n: int) -> int from "LIBRARY"\n' for name in ("visit", "await_visit", "nap", "hold", "strike"))
+PRELUDE = "".join(f'extern fn {name}(n: int) -> int from "LIBRARY"\n' for name in ("visit", "await_visit", "nap", "hold", "dawdle", "strike"))
 SAVED = ["--simulate-machines", 2, "--job", "job", "--events", "events"]
 
 
@@ -105,9 +106,6 @@ def test_a_failure_costs_at_most_fifty_finished_members(tessel):
     assert len((tessel.directory / "visits").read_text().split()) <= 200 + 50 + 2
 
 
-MORE_THAN_FIFTY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/each_loses_more_than_fifty_trips.md")
-
-
 def visits_when_right(tessel, job, answer):
     result = job.wait(status=None)
     if result.stdout != answer:
@@ -115,7 +113,6 @@ def visits_when_right(tessel, job, answer):
     return len((tessel.directory / "visits").read_text().split())
 
 
-@MORE_THAN_FIFTY
 def test_a_failure_costs_a_later_member_at_most_fifty_trips(tessel):
     """The second member begins its trips when the first has been applied."""
     hold, program = tessel.write("", "hold"), write(tessel, """
@@ -130,7 +127,6 @@ def test_a_failure_costs_a_later_member_at_most_fifty_trips(tessel):
     assert visits_when_right(tessel, job, "400\n400\n") <= 400 + 50 + 1
 
 
-@MORE_THAN_FIFTY
 def test_a_failure_costs_at_most_fifty_of_very_many_members(tessel):
     program = write(tessel, """
         var total = 0

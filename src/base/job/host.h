@@ -13,6 +13,7 @@
 #include "base/byte_sink.h"
 #include "base/ids.h"
 #include "base/job/job.h"
+#include "base/job/point.h"
 
 namespace tessel::files {
 class Lender;
@@ -154,8 +155,15 @@ class Host {
   virtual void end_iteration(std::int64_t iteration, const std::function<Snapshot()>& snapshot,
                              const std::function<void()>& progress) = 0;
 
-  /// The iteration of the last save that this worker has heard of, if the job waits for its saves.
-  virtual std::optional<std::int64_t> last_saved() const { return std::nullopt; }
+  /// Every worker calls this at the same step between the ends of two iterations, to have the job
+  /// saved there. The host may block until the save before is complete.
+  virtual void save_interim(Point /*point*/, const std::function<Snapshot()>& /*snapshot*/,
+                            const std::function<void()>& /*progress*/) {}
+  /// Whether a save has waited too long for the end of an iteration. Only rank 0's answer counts.
+  virtual bool is_save_overdue() const { return false; }
+
+  /// The last save that this worker has heard of, if the job waits for its saves.
+  virtual std::optional<Point> last_saved() const { return std::nullopt; }
 
   /// Rank 0 reports each printed line. Numbers start at 0, and a replay repeats them.
   virtual void print(std::int64_t number, const std::string& line) = 0;

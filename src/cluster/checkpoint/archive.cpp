@@ -37,16 +37,18 @@ void write_compactly(CopyReader& from, Manifest manifest, const FileDescriptor& 
 }  // namespace
 
 std::filesystem::path Archive::directory_of(const CheckpointId& checkpoint) const {
-  return directory_ / fmt::format("iteration-{}.epoch-{}-{:08x}", checkpoint.iteration,
-                                  checkpoint.epoch.number, checkpoint.epoch.tag);
+  return directory_ /
+         fmt::format("iteration-{}.epoch-{}-{:08x}{}", checkpoint.iteration,
+                     checkpoint.epoch.number, checkpoint.epoch.tag,
+                     checkpoint.interim > 0 ? fmt::format(".interim-{}", checkpoint.interim) : "");
 }
 
 std::vector<CheckpointId> Archive::checkpoints() const {
   std::vector<CheckpointId> found;
   for (const std::string& name : names_in(directory_)) {
     CheckpointId id;
-    std::sscanf(name.c_str(), "iteration-%" SCNd64 ".epoch-%u-%x", &id.iteration, &id.epoch.number,
-                &id.epoch.tag);
+    std::sscanf(name.c_str(), "iteration-%" SCNd64 ".epoch-%u-%x.interim-%" SCNd64, &id.iteration,
+                &id.epoch.number, &id.epoch.tag, &id.interim);
     if (directory_of(id).filename() == name) found.push_back(id);
   }
   return found;
@@ -66,7 +68,7 @@ std::vector<CheckpointId> Archive::whole() const {
 CheckpointId Archive::latest() const {
   CheckpointId latest;
   for (const CheckpointId& one : whole())
-    latest = std::ranges::max(one, latest, {}, &CheckpointId::iteration);
+    latest = std::ranges::max(one, latest, {}, &CheckpointId::point);
   return latest;
 }
 

@@ -21,8 +21,8 @@ namespace {
 
 class FileReader final : public CopyReader {
  public:
-  explicit FileReader(const std::filesystem::path& path) {
-    for (const std::filesystem::path& file : files_of_copy(path))
+  explicit FileReader(std::span<const std::filesystem::path> files) {
+    for (const std::filesystem::path& file : files)
       files_.push_back(open_to_read(file).value_or(FileDescriptor()));
   }
 
@@ -133,7 +133,7 @@ std::optional<CopyReader::Found> CopyReader::find(const CheckpointId& checkpoint
   if (!read(0, pages)) return std::nullopt;
   for (int slot : {0, 1}) {
     const auto superblock = Superblock::parse(std::span(pages).subspan(slot * kPageBytes));
-    if (!superblock || superblock->checkpoint != checkpoint) continue;
+    if (!superblock || superblock->checkpoint() != checkpoint) continue;
     if (std::optional<Manifest> intact = manifest(*superblock))
       return Found{slot, *superblock, std::move(*intact)};
   }
@@ -151,7 +151,11 @@ bool CopyReader::read_part(const Part& part, std::span<std::byte> into) {
 }
 
 std::unique_ptr<CopyReader> read_copy(const std::filesystem::path& file) {
-  return std::make_unique<FileReader>(file);
+  return read_stripes(files_of_copy(file));
+}
+
+std::unique_ptr<CopyReader> read_stripes(std::span<const std::filesystem::path> files) {
+  return std::make_unique<FileReader>(files);
 }
 
 CopyWriter::CopyWriter(std::filesystem::path file,
@@ -184,22 +188,21 @@ void CopyWriter::fill_in(const Write& write, Use use) {
   put({&write, 1}, use);
 }
 
-void CopyWriter::reclaiming_if_full(std::int64_t iteration, Need need,
-                                    const std::function<void()>& work) {
+void CopyWriter::reclaiming_if_full(Point point, Need need, const std::function<void()>& work) {
   constexpr int kMostAttempts = 4;  // The other copy may take the room that has been made.
   for (int attempt = 1;; ++attempt) {
     try {
       return work();
     } catch (const WorldError&) {
       if ((errno != ENOSPC && errno != EDQUOT) || attempt == kMostAttempts) throw;
-      reclaim_(iteration, need);
+      reclaim_(point, need);
     }
   }
 }
 
-void CopyWriter::reserve(const std::function<std::uint64_t()>& bytes, std::int64_t iteration) {
+void CopyWriter::reserve(const std::function<std::uint64_t()>& bytes, Point point) {
   std::shared_lock in_use(descriptors_);
-  reclaiming_if_full(iteration, Need::claim, [&] {
+  reclaiming_if_full(point, Need::claim, [&] {
     std::lock_guard lock(mutex_);
     if (!files_.back().descriptor) open();
     for (File& file : files_) {
@@ -220,7 +223,7 @@ void CopyWriter::reserve(const std::function<std::uint64_t()>& bytes, std::int64
 
 bool CopyWriter::write(std::span<const Write> run) {
   std::shared_lock in_use(descriptors_);
-  reclaiming_if_full(run.front().iteration, Need::write, [&] { put(run); });
+  reclaiming_if_full(run.front().point, Need::write, [&] { put(run); });
   {
     std::lock_guard lock(mutex_);
     for (const Write& write : run) expected_ = std::max(expected_, write.count);
@@ -246,6 +249,19 @@ void CopyWriter::take_over(const std::filesystem::path& earlier_name) {
     if (disk >= earlier.size() || !is_same_file(earlier[disk], path_to(files_[disk].descriptor)))
       throw WorldError(files_[disk].path.string() + " was removed while it was in use");
   }
+}
+
+std::shared_ptr<CopyWriter> CopyWriter::for_mending(const std::filesystem::path& file, std::span<const std::filesystem::path> other_disks) {
+  const std::size_t disks = files_of_copy(file).size();
+  if (disks > 1 + other_disks.size()) return nullptr;
+  auto copy = std::make_shared<CopyWriter>(file, other_disks.first(disks - 1));
+  for (std::size_t disk = 0; disk < disks; ++disk) {
+    std::optional<FileDescriptor> descriptor = open_to_read(copy->files_[disk].path);
+    if (!descriptor || !is_own_stripe(file, disk, other_disks)) return nullptr;
+    copy->files_[disk].descriptor = std::move(*descriptor);
+  }
+  copy->finish();
+  return copy;
 }
 
 void CopyWriter::open() {

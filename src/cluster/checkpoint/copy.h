@@ -57,12 +57,14 @@ class CopyReader {
 /// A file that is missing, or gives errors when it is read, is a copy without those bytes. Throws a
 /// WorldError if it is there, and cannot be opened just now.
 std::unique_ptr<CopyReader> read_copy(const std::filesystem::path& file);
+/// The same, given the copy's file on each disk.
+std::unique_ptr<CopyReader> read_stripes(std::span<const std::filesystem::path> files);
 
 /// Whole pages for one stretch of a copy.
 struct Write {
   static constexpr std::uint64_t kMaxBytes = 4 << 20;
 
-  std::int64_t iteration = 0;
+  Point point;
   std::uint64_t offset = 0;
   std::uint64_t count = 0;  // On one of a checkpoint's writes, how many there are. Otherwise 0.
   std::span<const std::byte> bytes;
@@ -78,21 +80,25 @@ class CopyWriter {
  public:
   /// Why a full disk matters. The copy's own unused blocks would serve a write, but not a claim.
   enum class Need { write, claim };
-  using Reclaim = std::function<void(std::int64_t iteration, Need)>;
+  using Reclaim = std::function<void(Point point, Need)>;
 
   /// `other_disks` are directories that share the bytes with the file's own. See stripes.h.
-  /// If a disk is full, `reclaim` is told which iteration is being written, and may make room.
+  /// If a disk is full, `reclaim` is told which point is being written, and may make room.
   explicit CopyWriter(
       std::filesystem::path file, std::span<const std::filesystem::path> other_disks = {},
-      Reclaim reclaim = [](std::int64_t, Need) {});
+      Reclaim reclaim = [](Point, Need) {});
 
   /// Opens files that have been linked from those of another copy. Throws a WorldError unless they
   /// are still those, since a writer would otherwise begin an empty one.
   void take_over(const std::filesystem::path& earlier_name);
 
-  /// Claims so much of the disks for this copy, while `iteration` is being written. Throws a
+  /// Opens the files of an earlier node's copy, only so that `mend` can write them anew. Null if any
+  /// is missing, or is not on this node's disks. May throw a WorldError.
+  static std::shared_ptr<CopyWriter> for_mending(const std::filesystem::path& file, std::span<const std::filesystem::path> other_disks);
+
+  /// Claims so much of the disks for this copy, while `point` is being written. Throws a
   /// WorldError if they lack it. `bytes` is asked anew at each step, since making room lowers it.
-  void reserve(const std::function<std::uint64_t()>& bytes, std::int64_t iteration);
+  void reserve(const std::function<std::uint64_t()>& bytes, Point point);
 
   /// The writes are adjacent, and in order. True if they were the last of a checkpoint's, and all
   /// are now synced. Throws a WorldError if the disk is full or fails.
@@ -121,7 +127,7 @@ class CopyWriter {
   };
 
   void open();
-  void reclaiming_if_full(std::int64_t iteration, Need need, const std::function<void()>& work);
+  void reclaiming_if_full(Point point, Need need, const std::function<void()>& work);
   void put(std::span<const Write> run, Use use = Use::later);
   FileDescriptor open_on(std::size_t disk) const;
   bool is_removed(std::size_t disk) const;

@@ -45,7 +45,12 @@ bool Parcel::is_optional() const {
 
 Superblock Superblock::of(const Manifest& manifest, std::string_view encoded,
                           std::uint64_t offset) {
-  Superblock superblock{0, manifest.checkpoint, offset, encoded.size(), hash_text(encoded)};
+  Superblock superblock{0,
+                        manifest.checkpoint.epoch,
+                        manifest.checkpoint.point().word(),
+                        offset,
+                        encoded.size(),
+                        hash_text(encoded)};
   superblock.own_hash = hash_of(superblock);
   return superblock;
 }
@@ -83,7 +88,7 @@ std::string encode(const Manifest& manifest) { return encoding::encode(manifest)
 std::optional<Manifest> decode_manifest(std::string_view bytes, const Superblock& superblock) {
   if (hash_text(bytes) != superblock.hash) return std::nullopt;
   std::optional<Manifest> manifest = encoding::decode<Manifest>(bytes);
-  if (!manifest || manifest->checkpoint != superblock.checkpoint) return std::nullopt;
+  if (!manifest || manifest->checkpoint != superblock.checkpoint()) return std::nullopt;
   const Part* before = nullptr;
   for (const Part& part : manifest->parts) {
     if (!manifest->tiles.contains(part.tile) || !follows(before, part)) return std::nullopt;

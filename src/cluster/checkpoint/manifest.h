@@ -72,9 +72,12 @@ struct Parcel {
 /// manifest.
 struct Superblock {
   std::uint64_t own_hash = 0;  // Of the fields below.
-  CheckpointId checkpoint;
+  Epoch epoch;
+  std::uint64_t point = 0;                        // As a word.
   std::uint64_t offset = 0, bytes = 0, hash = 0;  // Of the manifest.
   std::uint64_t format = kStoredFormat;  // The seed of `own_hash`. All formats start like this.
+
+  CheckpointId checkpoint() const { return CheckpointId::at(epoch, Point::from_word(point)); }
 
   static constexpr std::uint64_t kEnd = 2 * kPageBytes;
   static Superblock of(const Manifest& manifest, std::string_view encoded, std::uint64_t offset);

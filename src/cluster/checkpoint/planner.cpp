@@ -38,8 +38,7 @@ std::vector<Write> Planner::add(const Parcel& parcel, std::span<const std::byte>
     const bool is_small = parcel.tiles > 0 && bytes.size() < kMaxPartBytes;
     const std::uint64_t ahead = is_small ? bytes.size() * tiles_left / parcel.tiles : 0;
     const std::uint64_t wanted = std::min(Write::kMaxBytes, whole_pages(ahead + ahead / 8));
-    writes.push_back(
-        {parcel.checkpoint.iteration, allocate(bytes.size(), wanted), 0, bytes, owner});
+    writes.push_back({parcel.checkpoint.point(), allocate(bytes.size(), wanted), 0, bytes, owner});
     ++writes_;
   }
   const std::uint64_t start = writes.empty() ? 0 : writes.front().offset;
@@ -129,7 +128,7 @@ Write Planner::write_of(std::uint64_t offset, std::span<const std::byte> bytes) 
   auto pages = std::make_shared<std::vector<Page>>(whole_pages(bytes.size()) / kPageBytes);
   std::memcpy(pages->data(), bytes.data(), bytes.size());
   ++writes_;
-  return {manifest_.checkpoint.iteration, offset, 0, std::as_bytes(std::span(*pages)), pages};
+  return {manifest_.checkpoint.point(), offset, 0, std::as_bytes(std::span(*pages)), pages};
 }
 
 /// Right after the last, if there is room, so that the disk can take both in one request. Otherwise

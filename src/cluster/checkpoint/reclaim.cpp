@@ -55,7 +55,7 @@ void punch_holes(const std::filesystem::path& file,
 
 void reclaim(const std::filesystem::path& store, std::span<const std::filesystem::path> other_disks,
              Epoch epoch, const CheckpointId& needed) try {
-  if (needed.iteration == 0) {
+  if (needed.is_start()) {
     prune(store, other_disks, {}, epoch);
   } else {
     for (const CopyName& name : copies_in(store)) {

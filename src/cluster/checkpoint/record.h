@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "base/job/point.h"
 
 namespace tessel::checkpoint {
 
@@ -24,12 +25,26 @@ struct Epoch {
   TESSEL_FIELDS(number, tag)
 };
 
-/// Iteration 0 stands for the start of the job, which needs no tiles.
+using job::Point;
+
+/// The end of iteration 0 stands for the start of the job, which needs no tiles.
 struct CheckpointId {
   Epoch epoch;  // In which it was written.
-  std::int64_t iteration = 0;
+  std::int64_t iteration = 0, interim = 0;
+
+  static CheckpointId at(Epoch epoch, Point point) {
+    return {epoch, point.iteration, point.interim};
+  }
+  Point point() const { return {iteration, interim}; }
+  bool is_start() const { return point() == Point(); }
   auto operator<=>(const CheckpointId&) const = default;
-  TESSEL_FIELDS(epoch, iteration)
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    Point stored = point();
+    archive(epoch, stored);
+    if (stored != point()) *this = at(epoch, stored);
+  }
 };
 
 /// The tiles begin <= t < end.

@@ -92,7 +92,7 @@ const Stager::Known* Stager::unchanged(int tile, const job::Snapshot::Piece& pie
   return is_same ? &known : nullptr;
 }
 
-void Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot, Node& node,
+void Stager::stage(Point point, const job::Snapshot& snapshot, Node& node,
                    std::uint64_t allowance) {
   renew_if_due();
   std::map<Key, Known> now_known;
@@ -119,7 +119,7 @@ void Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot, Node& 
   for (const Offer& offer : chosen) most_optional_bytes += room_for(*offer.piece);
   reserve(whole_pages(most_bytes) + std::min(whole_pages(most_optional_bytes), kRingBytes), node);
 
-  parcel_ = {{epoch_, iteration}};
+  parcel_ = {CheckpointId::at(epoch_, point)};
   if (!chosen.empty()) stage_optional(chosen, most_optional_bytes > kRingBytes, node);
   for (const job::Snapshot::Image& image : snapshot.images) {
     for (const job::Snapshot::Piece& piece : image.pieces) {
@@ -214,9 +214,7 @@ std::vector<job::SavedImage> Stager::load(std::shared_ptr<CopyReader> copy,
     const auto& piece = images[tile - tiles.begin].pieces.emplace_back(saved_piece(copy, parts));
     known_[{tile, piece.key}] = {0, piece.bytes, as_kept(parts), piece.open};
   }
-  parcel_ = {{epoch_, checkpoint.iteration},
-             tiles.end - tiles.begin,
-             0,
+  parcel_ = {CheckpointId::at(epoch_, checkpoint.point()), tiles.end - tiles.begin, 0,
              as_kept({all.begin(), all.end()})};
   return images;
 }

@@ -44,8 +44,7 @@ class Stager {
   /// Packs, checksums and posts the pieces that have changed. The last checkpoint must have been
   /// saved. Optional pieces are left out if they are more than a few, except for about `allowance`
   /// bytes of those that the last snapshot had too.
-  void stage(std::int64_t iteration, const job::Snapshot& snapshot, Node& node,
-             std::uint64_t allowance = 0);
+  void stage(Point point, const job::Snapshot& snapshot, Node& node, std::uint64_t allowance = 0);
   /// The memory that it may yet need for the optional pieces that it has left out.
   std::uint64_t memory_to_come() const { return std::min(left_out_bytes_, kRingBytes); }
 

@@ -56,8 +56,8 @@ std::vector<Holding> Store::holdings() const {
   std::vector<Holding> holdings;
   for (const CopyName& name : copies_in(directory_)) {
     for (const Superblock& superblock : read_copy(directory_ / name.file_name())->superblocks()) {
-      if (superblock.checkpoint.epoch == name.epoch)
-        holdings.push_back({superblock.checkpoint, name.tiles});
+      if (superblock.checkpoint().epoch == name.epoch)
+        holdings.push_back({superblock.checkpoint(), name.tiles});
     }
   }
   return holdings;

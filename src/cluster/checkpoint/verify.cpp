@@ -28,16 +28,16 @@ void check_copy(CopyReader& reader, const CopyName& name, const CheckpointId& re
   // The later one first, because a running job overwrites it last.
   std::ranges::sort(superblocks, std::greater{}, &Superblock::checkpoint);
   // A record that is behind its copy may name a checkpoint whose place two later ones have taken.
-  const bool is_overtaken = superblocks.size() == 2 && superblocks.back().checkpoint > recorded;
+  const bool is_overtaken = superblocks.size() == 2 && superblocks.back().checkpoint() > recorded;
   if (recorded.iteration > 0 && recorded.epoch == name.epoch && !is_overtaken &&
       !std::ranges::count(superblocks, recorded, &Superblock::checkpoint)) {
     for (int tile = name.tiles.begin; tile < name.tiles.end; ++tile)
       found[recorded].damaged.insert(tile);
   }
   for (const Superblock& superblock : superblocks) {
-    if (superblock.checkpoint.epoch != name.epoch) continue;  // The file has been adopted.
+    if (superblock.checkpoint().epoch != name.epoch) continue;  // The file has been adopted.
     std::optional<Manifest> manifest = reader.manifest(superblock);
-    Findings& findings = found[superblock.checkpoint];
+    Findings& findings = found[superblock.checkpoint()];
     for (int tile = name.tiles.begin; tile < name.tiles.end; ++tile) {
       auto is_intact = [&](const Part& part) {
         const bool is_read = reader.read_part(part, buffer);
@@ -95,6 +95,7 @@ void verify_store(const std::filesystem::path& directory, nlohmann::json& result
     result["checkpoints"].push_back({{"job", job},
                                      {"epoch", checkpoint.epoch.number},
                                      {"iteration", checkpoint.iteration},
+                                     {"interim", checkpoint.interim},
                                      {"recorded", record && record->checkpoint == checkpoint},
                                      {"tiles", findings.intact},
                                      {"damaged", findings.damaged},

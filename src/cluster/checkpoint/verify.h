@@ -11,7 +11,8 @@ std::set<std::filesystem::path> own_stores_in(const std::filesystem::path& scrat
 
 /// What this user's stores under `scratch` really hold, with every checksum recomputed:
 ///
-///   {"checkpoints": [{"job", "epoch", "iteration", "recorded", "tiles": [...], "damaged": [...],
+///   {"checkpoints": [{"job", "epoch", "iteration", "interim", "recorded", "tiles": [...],
+///                     "damaged": [...],
 ///                     "kept_input_bytes"}],
 ///    "records": [{"job", "epoch", "iteration", "voters"}], "other_builds": [job, ...]}
 ///

@@ -34,7 +34,7 @@ LocalHost::LocalHost(const node::WorkerStart& start, job::Caller* caller,
       whereabouts_(whereabouts) {}
 
 std::optional<std::vector<job::SavedImage>> LocalHost::restore() {
-  if (!points_ || points_->latest().iteration == 0) return std::nullopt;
+  if (!points_ || points_->latest().is_start()) return std::nullopt;
   return load_tiles(points_->path(), points_->latest(), tiles_);
 }
 
@@ -98,6 +98,13 @@ void LocalHost::end_iteration(std::int64_t iteration,
   node::tell(channel_, says::Reached{iteration});
 }
 
+void LocalHost::save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,
+                             const std::function<void()>&) {
+  store(points_->board().obey_at(rank_, point), snapshot);
+}
+
+bool LocalHost::is_save_overdue() const { return points_ && points_->board().is_overdue(rank_); }
+
 void LocalHost::finished(const job::Summary& summary) {
   node::tell(channel_, says::Finished{summary});
 }
@@ -110,7 +117,7 @@ void LocalHost::store(const checkpoint::CheckpointId& point,
   try {
     if (!tile_writer_ || tile_writer_->epoch() != point.epoch)
       tile_writer_.emplace(points_->path(), checkpoint::CopyName{point.epoch, tiles_}, workers_);
-    tile_writer_->write(point.iteration, snapshot());
+    tile_writer_->write(point.point(), snapshot());
   } catch (const WorldError& trouble) {
     error = trouble.what();
     tile_writer_.reset();

@@ -46,6 +46,9 @@ class LocalHost final : public job::Host {
 
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>&) override;
+  void save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,
+                    const std::function<void()>&) override;
+  bool is_save_overdue() const override;
   void finished(const job::Summary& summary) override;
 
  private:

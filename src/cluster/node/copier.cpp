@@ -194,10 +194,9 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   void start_writers(HeldCopy& copy) {
     for (std::size_t disk = 0; disk <= setting_.store->other_disks.size(); ++disk) {
       start_thread([this, &copy] {
-        while (const std::optional<std::int64_t> synced = copy.write_until_synced()) {
+        while (const std::optional<job::Point> synced = copy.write_until_synced()) {
           tell([this, &copy, synced] { handlers_.on_synced(copy.name().tiles, *synced, pace()); });
-          if (synced == whereabouts_.from.iteration)
-            start_thread([&copy] { copy.fetch_the_rest(); });
+          if (synced == whereabouts_.from.point()) start_thread([&copy] { copy.fetch_the_rest(); });
         }
       });
     }

@@ -36,7 +36,7 @@ class Copier {
   };
   /// These are called on the loop, and not after the copier is destroyed.
   struct Handlers {
-    std::function<void(checkpoint::TileRun, std::int64_t iteration, protocol::Pace)> on_synced;
+    std::function<void(checkpoint::TileRun, job::Point, protocol::Pace)> on_synced;
     std::function<void(protocol::Fault::Kind, std::string)> on_failure;
   };
 

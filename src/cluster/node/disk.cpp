@@ -7,6 +7,15 @@
 
 namespace tessel::node {
 
+/// The job may wait long for other machines before it uses them, and they are old already.
+void Disk::open_earlier_copies() try {
+  for (const checkpoint::CopyName& name : checkpoint::copies_in(store_.directory()))
+    if (auto copy = checkpoint::CopyWriter::for_mending(store_.directory() / name.file_name(), copies_->other_disks))
+      copies_->open.keep(name.epoch, std::move(copy));
+} catch (const WorldError&) {
+  return;  // The first write tells of a broken disk.
+}
+
 void Disk::run(std::function<void(Written&)> write, OnWritten then) {
   writer_.run([this, write = std::move(write), then = std::move(then)]() -> net::Callback {
     Activity::Scope busy(*copies_->activity);

@@ -25,6 +25,8 @@ class Disk final : public protocol::Disk {
                checkpoint::TileRun tiles, const checkpoint::CheckpointId& kept,
                std::function<void()> on_progress, OnWritten then) override;
   void prune(checkpoint::Epoch first, checkpoint::Epoch end) override;
+  /// Opens the copies that earlier nodes have left, so that they too can be mended.
+  void open_earlier_copies();
   /// Writes anew, in its turn, what a cleaner has removed. A failure shows at the next write.
   void mend();
   /// The same, and waits for it. The node's open files go with the node.

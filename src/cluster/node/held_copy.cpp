@@ -51,7 +51,7 @@ void HeldCopy::begin(const checkpoint::CheckpointId& from, checkpoint::Origins o
       [&](checkpoint::Epoch epoch) { return epoch < name_.epoch && epoch != from.epoch; });
   store_->open.mend();
   store_->open.keep(name_.epoch, writer_);
-  std::optional<Planner> planner = from.iteration == 0 ? Planner(name_.tiles) : adopt();
+  std::optional<Planner> planner = from.is_start() ? Planner(name_.tiles) : adopt();
   std::shared_ptr<checkpoint::Backlog> backlog;
   if (!planner) {
     const auto own = checkpoint::origins_in(store_->directory, from.epoch);
@@ -66,7 +66,7 @@ void HeldCopy::begin(const checkpoint::CheckpointId& from, checkpoint::Origins o
           expect_open();
           after_each_part();
         },
-        [this](std::uint64_t bytes) { return admit_optional(bytes, from_.iteration); });
+        [this](std::uint64_t bytes) { return admit_optional(bytes, from_.point()); });
     planner = std::move(gathered.planner);
     backlog = gathered.backlog;
   }
@@ -143,7 +143,7 @@ void HeldCopy::add(const checkpoint::Parcel& parcel, std::span<const std::byte> 
   is_beginning_.wait(true);
   expect_open();
   const bool is_refused =
-      parcel.is_optional() && !admit_optional(parcel.bytes, parcel.checkpoint.iteration);
+      parcel.is_optional() && !admit_optional(parcel.bytes, parcel.checkpoint.point());
   std::unique_lock lock(planning_);
   std::vector<Write> writes = is_refused
                                   ? planner_->add({parcel.checkpoint, parcel.tiles}, {}, nullptr)
@@ -153,11 +153,11 @@ void HeldCopy::add(const checkpoint::Parcel& parcel, std::span<const std::byte> 
   queue_.push(std::move(writes));
 }
 
-std::optional<std::int64_t> HeldCopy::write_until_synced() {
+std::optional<job::Point> HeldCopy::write_until_synced() {
   while (true) {
     const std::vector<Write> run = queue_.pop();
     if (run.empty()) return std::nullopt;
-    if (write(run)) return run.front().iteration;
+    if (write(run)) return run.front().point;
   }
 }
 
@@ -167,7 +167,7 @@ bool HeldCopy::write(std::span<const Write> run) try {
   Activity::Scope busy(*store_->activity);
   for (const Write& write : run) {
     store_->activity->bytes += write.bytes.size();
-    if (write.checkpoint_bytes > 0 && write.iteration > from_.iteration) reserve_for(write);
+    if (write.checkpoint_bytes > 0 && write.point > from_.point()) reserve_for(write);
   }
   return writer_->write(run);
 } catch (const WorldError& error) {
@@ -180,7 +180,7 @@ bool HeldCopy::write(std::span<const Write> run) try {
 /// Optional parts count once.
 void HeldCopy::reserve_for(const Write& last) try {
   claimed_bytes_ = 2 * last.checkpoint_bytes;
-  writer_->reserve([this] { return wanted_bytes(); }, last.iteration);
+  writer_->reserve([this] { return wanted_bytes(); }, last.point);
 } catch (const WorldError& error) {
   throw WorldError(fmt::format("{}. Each machine needs about {} of scratch for this job",
                                error.what(), show_bytes(4 * last.checkpoint_bytes)));
@@ -193,7 +193,7 @@ std::uint64_t HeldCopy::wanted_bytes() const {
 
 /// As much must stay free as both copies would then take. So a recovery has room to move them, and
 /// other jobs on the machine are not crowded out.
-bool HeldCopy::admit_optional(std::uint64_t bytes, std::int64_t iteration) {
+bool HeldCopy::admit_optional(std::uint64_t bytes, job::Point point) {
   if (!takes_optional_) return false;
   std::shared_lock writing(store_->writing);
   expect_open();
@@ -201,7 +201,7 @@ bool HeldCopy::admit_optional(std::uint64_t bytes, std::int64_t iteration) {
   optional_bytes_ += bytes;
   try {
     if (free_bytes(*store_) >= 2 * wanted_bytes()) {
-      writer_->reserve([this] { return wanted_bytes(); }, iteration);
+      writer_->reserve([this] { return wanted_bytes(); }, point);
       return takes_optional_;
     }
   } catch (const WorldError&) {
@@ -238,7 +238,7 @@ void HeldCopy::give_up_unused() {
 }
 
 /// No worker passes the iteration that it began from until that has been saved again.
-void HeldCopy::reclaim(std::int64_t writing, checkpoint::CopyWriter::Need need) {
+void HeldCopy::reclaim(job::Point writing, checkpoint::CopyWriter::Need need) {
   std::lock_guard alone(store_->reclaiming);
   give_up_optional();
   if (other_) other_->give_up_optional();
@@ -248,7 +248,7 @@ void HeldCopy::reclaim(std::int64_t writing, checkpoint::CopyWriter::Need need) 
 
   store_->open.let_go([&](checkpoint::Epoch epoch) { return epoch < name_.epoch; });
   checkpoint::reclaim(store_->directory, store_->other_disks, name_.epoch,
-                      writing > from_.iteration ? checkpoint::CheckpointId() : from_);
+                      writing > from_.point() ? checkpoint::CheckpointId() : from_);
 }
 
 void HeldCopy::expect_open() const {

@@ -60,9 +60,9 @@ class HeldCopy {
   /// Queues a parcel for the disk, once `begin` has returned.
   void add(const checkpoint::Parcel& parcel, std::span<const std::byte> bytes,
            const std::shared_ptr<const void>& owner);
-  /// Writes from the queue until a checkpoint is synced, and gives its iteration. Nothing once it
+  /// Writes from the queue until a checkpoint is synced, and gives its point. Nothing once it
   /// is closed. Throws `DiskTrouble`.
-  std::optional<std::int64_t> write_until_synced();
+  std::optional<job::Point> write_until_synced();
   /// No write begins after this. It does not block.
   void close();
 
@@ -75,11 +75,11 @@ class HeldCopy {
   bool write(std::span<const checkpoint::Write> run);
   void reserve_for(const checkpoint::Write& last);
   std::uint64_t wanted_bytes() const;
-  bool admit_optional(std::uint64_t bytes, std::int64_t iteration);
+  bool admit_optional(std::uint64_t bytes, job::Point point);
   void give_up_optional();
   bool holds_too_much() const;
   void give_up_unused();
-  void reclaim(std::int64_t writing, checkpoint::CopyWriter::Need need);
+  void reclaim(job::Point writing, checkpoint::CopyWriter::Need need);
   std::filesystem::path file() const { return store_->directory / name_.file_name(); }
   void expect_open() const;
 

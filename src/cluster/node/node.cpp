@@ -141,6 +141,7 @@ class Node {
         mark_reader_(loop_),
         noter_(loop_) {
     checkpoint::turn_links_to(other_stores(options, directory_.job_name()), store_.directory());
+    disk_.open_earlier_copies();
     crew_.report_to(machine_.member());
     for (const OwnFolder& store : locks_) {
       note_unfinished(store);

@@ -56,7 +56,7 @@ Claim Coordinator::claim() const {
   if (working)
     return {.generation = clients_.generation(),
             .working = true,
-            .saved = furthest_saved_,
+            .saved = furthest_saved_.iteration,
             .term = epoch_.number,
             .coordinator = self_,
             .terms = job_.hash};
@@ -153,8 +153,8 @@ void Coordinator::note(Memory memory) {
   const bool overtaken = is_overtaken(memory);
   if (memory.witnessed.generation > clients_.generation()) {
     furthest_saved_ = memory.witnessed.iteration;
-    iteration_ = std::min(iteration_,
-                          std::max(furthest_saved_, leader() ? leader()->origin().iteration : 0));
+    iteration_ = std::min(iteration_, std::max(furthest_saved_.iteration,
+                                               leader() ? leader()->origin().iteration : 0));
   }
   clients_.note(memory.witnessed);
   ceiling_ = memory.ceiling;

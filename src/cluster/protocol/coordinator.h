@@ -91,7 +91,7 @@ class Coordinator {
   /// A new epoch that is planned for the sake of newcomers.
   struct Reseating {
     Ticks due = 0;
-    std::optional<std::int64_t> last_save;  // When it fell due. It waits for the next.
+    std::optional<job::Point> last_save;  // When it fell due. It waits for the next.
   };
   /// A worker has crashed, and the lines that come before that are not all out.
   struct Crash {
@@ -109,7 +109,7 @@ class Coordinator {
   /// A save that is made for the sake of holders that are leaving.
   struct Handover {
     Ticks since = 0;
-    std::optional<std::int64_t> last_save;
+    std::optional<job::Point> last_save;
   };
   struct Leading {
     Leading(Messenger& messenger, Clients& clients, const JobTerms& job, Archiving& archiving,
@@ -315,7 +315,8 @@ class Coordinator {
   Arrivals arrivals_;
 
   // What outlasts an epoch.
-  std::int64_t iteration_ = 0, furthest_saved_ = 0;
+  std::int64_t iteration_ = 0;
+  job::Point furthest_saved_;
   Archiving archiving_;
   Needs needs_;
   Pacer pacer_;

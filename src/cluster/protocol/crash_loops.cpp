@@ -12,6 +12,7 @@ CrashLoopDetector::Verdict CrashLoopDetector::add(Fault::Kind kind, std::int64_t
   if (std::exchange(has_saved_, false) && reached > last_reached_ + 1) counts_.clear();
   if (counts_.empty()) first_reached_ = last_reached_ = reached;
   last_reached_ = std::max(last_reached_, reached);
+  interim_saves_ = 0;
   int count = ++counts_[kind];
   if (kind == Fault::Kind::bug && count >= kMostCrashes) return Verdict::give_up;
   if (kind == Fault::Kind::killed && count >= kMostKills) return Verdict::give_up;
@@ -19,10 +20,12 @@ CrashLoopDetector::Verdict CrashLoopDetector::add(Fault::Kind kind, std::int64_t
   return Verdict::retry;
 }
 
-bool CrashLoopDetector::note_save(std::int64_t saved) {
+bool CrashLoopDetector::note_save(job::Point saved) {
   if (counts_.empty()) return false;
   has_saved_ = true;
-  if (saved <= first_reached_ + 1) {
+  constexpr int kEnoughInterimSaves = 3;
+  if (saved.interim > 0) ++interim_saves_;
+  if (saved.iteration <= first_reached_ + 1 && interim_saves_ < kEnoughInterimSaves) {
     if (counts_.contains(Fault::Kind::killed)) counts_[Fault::Kind::killed] = 0;
     return false;
   }

@@ -18,8 +18,9 @@ class CrashLoopDetector {
   /// `reached` is the furthest iteration that is known to be complete.
   Verdict add(Fault::Kind kind, std::int64_t reached);
   /// The job has saved more than ever before. True if that ends a run of failures. Saves may also
-  /// creep up to an iteration that fails each time, so it must lie beyond the first of them.
-  bool note_save(std::int64_t saved);
+  /// creep up to an iteration that fails each time, so it must lie beyond the first of them, or
+  /// follow more interim saves than would repeat the lost work.
+  bool note_save(job::Point saved);
   int count(Fault::Kind kind) const;
   /// Says why the job was given up after a fault of this kind, described by `what`.
   Outcome diagnose(Fault::Kind kind, const std::string& what, std::int64_t saved) const;
@@ -28,6 +29,7 @@ class CrashLoopDetector {
   std::map<Fault::Kind, int> counts_;
   std::int64_t first_reached_ = 0, last_reached_ = 0;
   bool has_saved_ = false;  // Since the last failure.
+  int interim_saves_ = 0;   // Likewise.
 };
 
 }  // namespace tessel::protocol

@@ -34,7 +34,7 @@ void Coordinator::stop() {
 
 void Coordinator::halt_and_stop() {
   // Before its first epoch, a coordinator may not have heard of the saves yet.
-  std::string message = leader() || !job_.saves
+  std::string message = (leader() && leader()->record().checkpoint.is_start()) || !job_.saves
                             ? "the job was stopped with nothing saved"
                             : "the job was stopped; the same command resumes it";
   if (const std::int64_t saved = clients_.saved(); saved > 0) {
@@ -68,7 +68,10 @@ void Coordinator::finish(Outcome outcome) {
     for (const checkpoint::Configuration& voters : record_->configurations)
       phase.halted.emplace_back(voters, 0);
   }
-  if (leader() && record_->revision > 0) phase.ceiling = record_->checkpoint.iteration;
+  // A ceiling names only an iteration, so it would vouch for an earlier save within that.
+  if (leader() && record_->revision > 0 &&
+      (record_->checkpoint.interim == 0 || job_.has_archived(record_->checkpoint)))
+    phase.ceiling = record_->checkpoint.iteration;
   phase_ = std::move(phase);
 }
 

@@ -42,13 +42,13 @@ void Leader::hear(const Peer& child, Report report) {
       return introduce(std::move(all->workers));
     case Milestone::running:
       running_ = true;
-      if (origin().iteration == 0 || saved_) announce_computing();
+      if (origin().is_start() || saved_) announce_computing();
       return;
     case Milestone::stored:
       pace_ = all->pace;
-      if (all->iteration > origin().iteration) needs_ = all->needs;
-      if (!saved_ && origin().iteration == 0) announce(all->needs);
-      if (!last_commit_) commit(all->iteration);
+      if (all->point > origin().point()) needs_ = all->needs;
+      if (!saved_ && origin().is_start()) announce(all->needs);
+      if (!last_commit_) commit(all->point);
       return;
     case Milestone::recorded:
       acceptance_ = std::move(all);
@@ -88,7 +88,8 @@ void Leader::begin() {
   clients_.tell_changes(job_.changes);
   // A resumed epoch first saves what it has loaded, which puts every tile on two machines again.
   std::int64_t from = origin().iteration;
-  gate_ = from > 0 ? Gate{from, from, from} : pacer_.first_gate();
+  gate_ = origin().is_start() ? pacer_.first_gate() : Gate{from, from, from};
+  gate_.saved_interim = origin().interim;
   order(Begin{gate_, std::move(choice_.sources), choice_.accept_older, record().generation});
 }
 
@@ -108,58 +109,76 @@ void Leader::introduce(std::vector<WorkerContact> workers) {
   order(std::move(introduce));
 }
 
-void Leader::commit(std::int64_t iteration) {
-  const bool may_be_passed = iteration < gate_.limit && iteration != saved_;
+void Leader::commit(job::Point point) {
+  // After an interim save, the iteration at which the workers would rest may be hours away.
+  const bool may_be_passed = point < gate_.limit && point != saved_ && point.interim == 0;
   last_commit_ = stopping_for_ && !(wants_rest_ && may_be_passed);
   // If failures come faster than the archive is written, each epoch must still get further.
   const bool is_due =
-      archiving_.age >= job_.archive_period_s * ticks::second && iteration > origin().iteration;
+      archiving_.age >= job_.archive_period_s * ticks::second && point > origin().point();
   is_archiving_ = !job_.archive.empty() && (last_commit_ || is_due);
-  committing_ = iteration;
-  order(Commit{iteration, is_archiving_, archiving_.proven});
-  replicator_.commit(iteration);
+  committing_ = point;
+  order(Commit{point, is_archiving_, archiving_.proven});
+  replicator_.commit(point);
   proposed_ = replicator_.record().version();
 }
 
 void Leader::release(const Report& recorded) {
   committing_.reset();
   replicator_.note_saved();
-  saved_ = recorded.iteration;
-  clients_.tell_saved({*saved_, roster().epoch.number, record().generation});
+  saved_ = recorded.point;
+  clients_.tell_saved({saved_->iteration, roster().epoch.number, record().generation});
+  // Members may need many saves a second, so those within one iteration are told once a period.
+  const bool is_due = since_announcement_ >= job_.save_period_s * ticks::second;
+  if (is_due && saved_->iteration == gate_.saved && saved_->interim > gate_.saved_interim)
+    clients_.tell({.kind = Event::Kind::saved, .iteration = saved_->iteration, .is_interim = true});
+  if (is_due || saved_->iteration > gate_.saved) since_announcement_ = 0;
   if (is_archiving_) note_archived(recorded.archive_error);
   stopped_ = last_commit_;
   at_rest_ = wants_rest_ && !stopping_for_ && *saved_ >= gate_.limit;
   if (stopped_ || at_rest_) return;
-  gate_ = pacer_.next_gate(gate_, *saved_, pace_, double(now_) / ticks::second);
+  gate_ = pacer_.next_gate(gate_, saved_->iteration, pace_, double(now_) / ticks::second);
+  gate_.saved_interim = saved_->interim;
   if (wants_rest_) gate_.limit = gate_.next_save;
   since_save_ = 0;
   hastened_ = false;
+  since_retime_.reset();
   order(Release{gate_});
   if (running_) announce_computing();
 }
 
 void Leader::note_archived(const std::string& error) {
   if (error.empty()) {
-    archiving_ = {.proven = {roster().epoch, *saved_}};
+    archiving_ = {.proven = CheckpointId::at(roster().epoch, *saved_)};
     return;
   }
   archiving_.age =
       std::max<std::int64_t>(job_.archive_period_s * ticks::second - ticks::archive_retry, 0);
-  clients_.tell(
-      {Event::Kind::notice, *saved_, "the checkpoint was not copied to the archive: " + error});
+  clients_.tell({Event::Kind::notice, saved_->iteration,
+                 "the checkpoint was not copied to the archive: " + error});
 }
 
 void Leader::hasten() {
   if (!job_.saves || !computing_ || committing_ || std::exchange(hastened_, true)) return;
-  order(Hold{gate_.next_save});
+  order(Hold{gate_.saved_point()});
 }
 
 void Leader::retime(const Report& held) {
   // The planned save may have overtaken the hold. Then its own release opens the gates.
-  if (committing_ || held.iteration != gate_.next_save || !hastened_) return;
+  if (committing_ || held.point != gate_.saved_point() || !hastened_) return;
   gate_.next_save = std::min(gate_.next_save, held.furthest);
   if (wants_rest_) gate_.limit = std::min(gate_.limit, held.furthest);
   order(Retime{gate_.next_save, gate_.limit});
+  since_retime_ = 0;
+}
+
+/// Less is live at the end of an iteration, so the workers get some time to come to one.
+void Leader::urge_if_overdue() {
+  if (!since_retime_ || committing_ || stopped_ || at_rest_ || gate_.is_overdue) return;
+  const std::int64_t patience = stopping_for_ ? 0 : job_.save_period_s * ticks::second / 8;
+  if (++*since_retime_ < std::max<std::int64_t>(patience, ticks::second)) return;
+  gate_.is_overdue = true;
+  order(Retime{gate_.next_save, gate_.limit, true});
 }
 
 void Leader::bring_to_rest() {
@@ -221,6 +240,7 @@ void Leader::tick(std::int64_t reached, bool disks_work) {
   go_on_if_chosen();                 // A smaller configuration may need fewer spares.
   if (awaits_client_) ask_client();  // It may be a new one.
   if (++since_save_ >= job_.save_period_s * ticks::second || stopping_for_) hasten();
+  urge_if_overdue();
   if (!stopping_for_) return;
   ++*stopping_for_;
   last_save_stuck_for_ = reached_ < gate_.next_save || disks_work ? 0 : last_save_stuck_for_ + 1;

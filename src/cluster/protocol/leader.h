@@ -64,8 +64,8 @@ class Leader {
   std::int64_t since_save() const { return since_save_; }
   bool stopped() const { return stopped_; }
   bool at_rest() const { return at_rest_; }
-  /// The latest iteration that this epoch has saved, if any.
-  std::optional<std::int64_t> saved() const { return saved_; }
+  /// The latest point that this epoch has saved, if any.
+  std::optional<job::Point> saved() const { return saved_; }
 
  private:
   void order(decltype(Order::what) what);
@@ -74,10 +74,11 @@ class Leader {
   void begin();
   void introduce(std::vector<WorkerContact> workers);
   void announce(const Needs& needs);
-  void commit(std::int64_t iteration);
+  void commit(job::Point point);
   void release(const Report& recorded);
   void note_archived(const std::string& error);
   void retime(const Report& held);
+  void urge_if_overdue();
   void time_iterations(std::int64_t reached);
   bool awaits_last_save() const;
 
@@ -95,11 +96,12 @@ class Leader {
   std::optional<Report> acceptance_;  // The holders' answer to that, until it is chosen.
   std::vector<int> pids_;             // By rank.
   bool awaits_client_ = false, running_ = false, computing_ = false, stopped_ = false;
-  std::optional<std::int64_t> saved_, committing_;
+  std::optional<job::Point> saved_, committing_;
   Pace pace_;
   Gate gate_;
-  bool hastened_ = false;  // The save that `gate_` names.
-  std::int64_t since_save_ = 0;
+  bool hastened_ = false;                     // The save that `gate_` names.
+  std::optional<std::int64_t> since_retime_;  // Of that one.
+  std::int64_t since_save_ = 0, since_announcement_ = 0;
   std::int64_t reached_ = 0, since_iteration_ = 0, iteration_took_ = 0;
   std::optional<int> stopping_for_;
   int last_save_stuck_for_ = 0, stop_patience_ = ticks::longest_last_save;

@@ -16,9 +16,10 @@ void Coordinator::lead(Choice choice) {
   if (had_caveat_) clients_.tell({Event::Kind::notice, 0, choice.caveat});
   // If that one proves to be damaged, the consent covers it too.
   if (consent_.named) consent_.named = std::max(*consent_.named, from);
-  furthest_saved_ = consent_.given ? from : std::max(furthest_saved_, from);
+  const job::Point origin = choice.record.checkpoint.point();
+  furthest_saved_ = consent_.given ? origin : std::max(furthest_saved_, origin);
   if (job_.has_archived(choice.record.checkpoint)) archiving_.proven = choice.record.checkpoint;
-  if (archiving_.proven.iteration == 0 && !job_.archived.empty())
+  if (archiving_.proven.is_start() && !job_.archived.empty())
     archiving_.proven = std::ranges::max(job_.archived);
   // Nobody knows how long an earlier run had gone without archiving.
   if (occasion_ <= Occasion::restart && from > 0 && !job_.archived_at(from))
@@ -88,14 +89,15 @@ void Coordinator::note_progress(Leading& phase) {
     consent_ = {};
     pause_.reset();
   }
-  std::int64_t saved = phase.leader.saved().value_or(0);
+  const job::Point point = phase.leader.saved().value_or(0);
+  const std::int64_t saved = point.iteration;
   note_iteration(phase, saved);  // The news of a save may outrun that of its iteration.
   iteration_ = std::max(iteration_, saved);
-  if (saved > furthest_saved_) {
-    furthest_saved_ = saved;
+  if (point > furthest_saved_) {
+    furthest_saved_ = point;
     paused_for_ = 0;
     deafness_ = {};
-    if (crash_loops_.note_save(saved)) forget_failures(phase.leader);
+    if (crash_loops_.note_save(point)) forget_failures(phase.leader);
   }
   if (const CheckpointId& last = archiving_.proven;
       last.epoch == epoch_ && !job_.has_archived(last)) {
@@ -112,8 +114,7 @@ void Coordinator::note_progress(Leading& phase) {
 void Coordinator::forget_failures(const Leader& leader) {
   for (auto& [peer, follower] : followers_) {
     follower.troubles = follower.kills = 0;
-    if (leader.is_holder(peer) && leader.saved() > leader.origin().iteration)
-      follower.suspicion = 0;
+    if (leader.is_holder(peer) && leader.saved() > leader.origin().point()) follower.suspicion = 0;
   }
 }
 
@@ -236,7 +237,7 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
   if (fault.kind == Fault::Kind::killed) ++follower.kills;
   if (fault.kind == Fault::Kind::unreadable) {
     // Whatever this epoch has saved of it again is no better.
-    damaged_.insert({leader.origin(), CheckpointId{epoch_, leader.origin().iteration}});
+    damaged_.insert({leader.origin(), CheckpointId::at(epoch_, leader.origin().point())});
   }
   if (fault.kind == Fault::Kind::unreachable && leader.is_holder(fault.other)) {
     Follower& accused = followers_.at(fault.other);

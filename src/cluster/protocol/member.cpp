@@ -129,7 +129,7 @@ void Member::take(const Begin& begin) {
     world_.disk.write_hard_state(hard_state_, once_written([](Disk::Written) {}));
     prune(hard_state_.record->first_attempt);
     gate_ = begin.gate;
-    expect_copies(begin.gate.next_save);
+    expect_copies();
     world_.crew.begin_copies(from, begin);
   }
   if (roster_.ranks_of(seat_).size() > 0) return world_.crew.start(from, begin);
@@ -176,12 +176,12 @@ void Member::introduce(const Listing& listing, int child) {
 
 void Member::take(const Commit& commit) {
   if (!job_->saves) return;
-  hard_state_.record->advance({roster_.epoch, commit.iteration});
+  hard_state_.record->advance(CheckpointId::at(roster_.epoch, commit.point));
   world_.disk.write_commit(hard_state_.record->checkpoint,
                            once_written([this, commit](Disk::Written) {
                              if (commit.archive && !roster_.tiles_of(seat_).empty())
                                return archive(commit);
-                             report(Milestone::recorded, {.iteration = commit.iteration});
+                             report(Milestone::recorded, {.point = commit.point});
                            }));
 }
 
@@ -205,8 +205,8 @@ void Member::give_up_on_archive() {
 }
 
 void Member::end_archiving(std::string error) {
-  const std::int64_t iteration = std::exchange(archiving_, std::nullopt)->iteration;
-  report(Milestone::recorded, {.iteration = iteration, .archive_error = std::move(error)});
+  const job::Point point = std::exchange(archiving_, std::nullopt)->point();
+  report(Milestone::recorded, {.point = point, .archive_error = std::move(error)});
 }
 
 void Member::take(const Release& release) {
@@ -214,38 +214,37 @@ void Member::take(const Release& release) {
   if (job_->saves) saved_ = {gate_.saved, 0, hard_state_.record->generation};
   world_.crew.release(release.gate);
   prune({});
-  expect_copies(release.gate.next_save);
+  expect_copies();
 }
 
 void Member::take(const Hold& hold) {
-  report(Milestone::held, {.iteration = hold.iteration, .furthest = world_.crew.hold()});
+  report(Milestone::held, {.point = hold.saved, .furthest = world_.crew.hold()});
 }
 
 void Member::take(const Retime& retime) {
+  gate_.next_save = retime.next_save;
   gate_.limit = retime.limit;
-  world_.crew.release({gate_.saved, retime.next_save, gate_.limit});
-  if (retime.next_save != gate_.next_save) expect_copies(retime.next_save);
+  gate_.is_overdue = retime.is_overdue;
+  world_.crew.release(gate_);
 }
 
-void Member::expect_copies(std::int64_t iteration) {
-  gate_.next_save = iteration;
+void Member::expect_copies() {
   pace_ = {};
   awaited_copies_ = {roster_.tiles_of(seat_), roster_.guarded_by(seat_)};
   std::erase_if(awaited_copies_, [](TileRun tiles) { return tiles.empty(); });
-  if (awaited_copies_.empty()) report(Milestone::stored, {.iteration = iteration});
+  if (awaited_copies_.empty()) report(Milestone::stored);
   for (auto [tiles, early] : std::exchange(early_copies_, {})) copy_synced(tiles, early, {});
 }
 
-void Member::copy_synced(TileRun tiles, std::int64_t iteration, const Pace& pace) {
-  if (iteration != gate_.next_save || std::erase(awaited_copies_, tiles) == 0) {
+void Member::copy_synced(TileRun tiles, job::Point point, const Pace& pace) {
+  if (std::erase(awaited_copies_, tiles) == 0) {
     // Its ward has heard an order that is still on its way here.
-    early_copies_.emplace_back(tiles, iteration);
+    early_copies_.emplace_back(tiles, point);
     return;
   }
   if (tiles == roster_.tiles_of(seat_)) pace_ = pace;
   if (awaited_copies_.empty())
-    report(Milestone::stored,
-           {.iteration = iteration, .pace = pace_, .needs = world_.crew.needs()});
+    report(Milestone::stored, {.point = point, .pace = pace_, .needs = world_.crew.needs()});
 }
 
 void Member::workers_listening(std::vector<WorkerContact> workers) {

@@ -51,7 +51,7 @@ class Member {
   /// Has the crew introduced to the seat with this rank, unless it has been.
   void locate(int rank) { look_up(roster_.seat_with(rank), seat_); }
   /// One of its two copies is synced. Only its own workers' copy comes with a pace.
-  void copy_synced(TileRun tiles, std::int64_t iteration, const Pace& pace);
+  void copy_synced(TileRun tiles, job::Point point, const Pace& pace);
   void printed(PrintedLines lines);
   void finished(job::Summary summary);
   /// `unreachable` means that its partner takes no connection for copies.
@@ -80,7 +80,7 @@ class Member {
   void give_up_on_archive();
   void end_archiving(std::string error);
   void prune(Epoch first);
-  void expect_copies(std::int64_t iteration);
+  void expect_copies();
   void report(Milestone stage, Report details = {});
   void pass_up(int seat, Report report);
   /// Wraps what is to follow a write, so that it is dropped if the epoch has ended meanwhile.
@@ -110,8 +110,8 @@ class Member {
   ReportMerger reports_;
   Gate gate_;
   Witness saved_;
-  std::vector<TileRun> awaited_copies_;  // Of `gate_.next_save`.
-  std::vector<std::pair<TileRun, std::int64_t>> early_copies_;
+  std::vector<TileRun> awaited_copies_;  // Of the next save.
+  std::vector<std::pair<TileRun, job::Point>> early_copies_;
   Pace pace_;
   std::optional<Epoch> pruned_from_;
   std::optional<CheckpointId> archiving_;  // The copy that the job waits for.

@@ -203,28 +203,29 @@ struct Introduce {
   std::vector<Listing> listings;
   TESSEL_FIELDS(listings)
 };
-/// Every tile of this iteration is on two machines: record that. Answered by `Milestone::recorded`.
+/// Every tile of this point is on two machines: record that. Answered by `Milestone::recorded`.
 struct Commit {
-  std::int64_t iteration = 0;
+  job::Point point;
   bool archive = false;  // And copy it to the shared directory.
   CheckpointId kept;     // Which must not lose this one for it.
-  TESSEL_FIELDS(iteration, archive, kept)
+  TESSEL_FIELDS(point, archive, kept)
 };
 /// Every holder has recorded it, and so has a majority, so it is saved.
 struct Release {
   Gate gate;
   TESSEL_FIELDS(gate)
 };
-/// Close the gate, so that the save planned for `iteration` can be brought forward. Answered by
+/// Close the gate, so that the save that is to follow `saved` can be brought forward. Answered by
 /// `Milestone::held`. The next `Retime` or `Release` opens it.
 struct Hold {
-  std::int64_t iteration = 0;
-  TESSEL_FIELDS(iteration)
+  job::Point saved;
+  TESSEL_FIELDS(saved)
 };
 /// Save at `next_save`, which no worker has passed, in place of what was planned.
 struct Retime {
   std::int64_t next_save = 0, limit = 0;
-  TESSEL_FIELDS(next_save, limit)
+  bool is_overdue = false;  // So an interim save would do.
+  TESSEL_FIELDS(next_save, limit, is_overdue)
 };
 struct Order {
   Epoch epoch;
@@ -245,7 +246,7 @@ enum class Milestone : std::uint8_t { accepted, listening, running, stored, reco
 struct Report {
   Epoch epoch;
   Milestone stage = Milestone::accepted;
-  std::int64_t iteration = 0;          // For `stored`, `recorded` and `held`.
+  job::Point point;                    // For `stored` and `recorded`; for `held`, as in the `Hold`.
   std::vector<WorkerContact> workers;  // For `listening`.
   Pace pace;                           // For `stored`.
   Needs needs;                         // For `stored`: the greatest.
@@ -253,7 +254,7 @@ struct Report {
   std::int64_t furthest = 0;           // For `held`: no worker will end a later iteration.
   RecordVersion version;               // For `accepted`.
   bool to_root = false;                // A coordinator's node also has a seat, with children.
-  TESSEL_FIELDS(epoch, stage, iteration, workers, pace, needs, archive_error, furthest, version,
+  TESSEL_FIELDS(epoch, stage, point, workers, pace, needs, archive_error, furthest, version,
                 to_root)
 };
 

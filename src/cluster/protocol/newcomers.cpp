@@ -56,17 +56,17 @@ Coordinator::Ticks Coordinator::delay_of_reseating(const Leading& phase) {
 void Coordinator::admit_newcomers(Leading& phase) {
   if (std::exchange(phase.followers_changed, false)) review_newcomers(phase);
   if (!phase.reseating || now_ < phase.reseating->due || phase.stopping) return;
-  const std::int64_t saved = phase.leader.saved().value_or(0);
+  const job::Point saved = phase.leader.saved().value_or(0);
   if (!phase.reseating->last_save) {
     phase.reseating->last_save = saved;
     phase.leader.hasten();
   }
   if (saved == phase.reseating->last_save) return;
 
-  clients_.tell({Event::Kind::notice, saved,
+  clients_.tell({Event::Kind::notice, saved.iteration,
                  fmt::format("restarting the workers at iteration {}, so that the machines that "
                              "have joined can vote and keep copies",
-                             saved)});
+                             saved.iteration)});
   ++reseatings_in_a_row_;
   last_reseating_ = now_;
   prepare_anew();

@@ -11,6 +11,10 @@
 // Iterations may be so long that the named one is hours away. Then the coordinator hastens the
 // save: every machine holds its workers at the end of the iteration that they are in and says which
 // that is, and the furthest becomes the one to save. So no worker ever consults a clock.
+//
+// Workers may also agree among themselves on an interim save, between the ends of two iterations.
+// It takes the place of the save that was named. They do so when the members of an `each` need one,
+// or when the coordinator says that a hastened save is overdue.
 #pragma once
 
 #include <cstdint>
@@ -18,6 +22,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "base/job/point.h"
 #include "cluster/protocol/pace.h"
 
 namespace tessel::protocol {
@@ -29,11 +34,14 @@ inline constexpr std::int64_t kShortestInterval = (kMaxUnsavedIterations + 1) / 
 /// What a machine's workers know of the saves, and so how far they may go.
 struct Gate {
   std::int64_t saved = 0, next_save = 0, limit = 0;
-  bool closed = false;  // While the next save is being named anew.
+  bool closed = false;             // While the next save is being named anew.
+  std::int64_t saved_interim = 0;  // As in job::Point.
+  bool is_overdue = false;
 
+  job::Point saved_point() const { return {saved, saved_interim}; }
   /// Whether a worker that has completed `iteration` may not begin another.
   bool holds(std::int64_t iteration) const;
-  TESSEL_FIELDS(saved, next_save, limit, closed)
+  TESSEL_FIELDS(saved, next_save, limit, closed, saved_interim, is_overdue)
 };
 
 /// Chooses how many iterations lie between one checkpoint and the next, from what saves cost.

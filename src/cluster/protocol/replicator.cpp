@@ -49,8 +49,8 @@ bool Replicator::is_chosen(const RecordVersion& version) const {
   return has_quorum([&](const Spare& spare) { return spare.accepted >= version; });
 }
 
-void Replicator::commit(std::int64_t iteration) {
-  record_.advance({record_.epoch, iteration});
+void Replicator::commit(job::Point point) {
+  record_.advance(CheckpointId::at(record_.epoch, point));
   if (!is_chosen(record_.version())) update_spares();
 }
 

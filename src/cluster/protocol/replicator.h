@@ -23,7 +23,7 @@ class Replicator {
   /// The adoption is chosen, and the holders are being told to settle it.
   void settle() { record_.settle(); }
   /// The holders are being told to record this checkpoint.
-  void commit(std::int64_t iteration);
+  void commit(job::Point point);
   /// That is chosen too, so the copies of earlier epochs are of no more use.
   void note_saved() { has_saved_ = true; }
 

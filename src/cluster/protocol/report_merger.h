@@ -13,7 +13,7 @@ class ReportMerger {
  public:
   explicit ReportMerger(int reporters = 0) : reporters_(reporters) {}
 
-  /// The merged report, once every reporter has sent one for its stage and iteration.
+  /// The merged report, once every reporter has sent one for its stage and point.
   std::optional<Report> add(int seat, Report report);
 
  private:
@@ -22,7 +22,7 @@ class ReportMerger {
     Report merged;
   };
   int reporters_;
-  std::map<std::tuple<Milestone, std::int64_t, RecordVersion>, Partial> partials_;
+  std::map<std::tuple<Milestone, job::Point, RecordVersion>, Partial> partials_;
 };
 
 }  // namespace tessel::protocol

@@ -59,7 +59,9 @@ struct Event {
   std::optional<std::int64_t> at_stake;  // For `paused`: the iteration that is out of reach.
   std::string machine;
   Resource resource{};
-  TESSEL_FIELDS(kind, iteration, text, processes, machines, saved, at_stake, machine, resource)
+  bool is_interim = false;  // For `saved`: more is saved, although no more iterations have ended.
+  TESSEL_FIELDS(kind, iteration, text, processes, machines, saved, at_stake, machine, resource,
+                is_interim)
 };
 
 /// How the message of a stop begins if machines that are out of reach may be going on.

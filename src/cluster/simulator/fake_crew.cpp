@@ -252,7 +252,7 @@ void FakeCrew::store(TileRun tiles, const Image& image) {
       pace.staging_s = iteration_s * workshop_.clock.below(99);
       pace.held_s = std::min(pace.save_s, 2 * pace.staging_s);
     }
-    member_->copy_synced(tiles, checkpoint.iteration, pace);
+    member_->copy_synced(tiles, checkpoint.point(), pace);
   });
 }
 

@@ -356,7 +356,7 @@ void Endpoint::wait_asleep(Condition done, Rank rank, Clock::time_point start) {
     if (done()) return;
     if (is_far) network->expect_alive(rank);
     const int descriptor = network ? network->arm() : -1;
-    if (!network || descriptor >= 0) sleeper.sleep(descriptor, kNap);
+    if (!network || descriptor >= 0) sleeper.sleep(descriptor, sleeps_lightly_ ? 1ms : kNap);
 
     const Clock::time_point now = Clock::now();
     parts_->trim_if_due(now);

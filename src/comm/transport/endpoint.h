@@ -159,6 +159,8 @@ class Endpoint {
   /// While the flag is true, another thread of this worker computes on its core. Waits then sleep
   /// at once, and are not reported as such. Null takes the flag away.
   void share_core(const std::atomic<bool>* is_computing) { is_computing_ = is_computing; }
+  /// Keeps sleeps short, while an errand looks for news that wakes nobody.
+  void sleep_lightly(bool is_light) { sleeps_lightly_ = is_light; }
   /// Treats a long wait of that thread as one of its own. See Options::while_waiting.
   void report_wait(double seconds, Rank rank);
   /// Wakes a worker of this machine, or all of them. Cheap unless they are asleep.
@@ -201,6 +203,7 @@ class Endpoint {
   Tag last_tag_ = 0;
   bool is_holding_ = false;
   const std::atomic<bool>* is_computing_ = nullptr;
+  bool sleeps_lightly_ = false;
   /// Turns workers that decide differently into an error at once, instead of a hang. Off, since it
   /// adds a message to every step and collective; neither that cost nor the gain was measured. Turn
   /// it on in tests, and when a job hangs. See journal/what-is-saved-and-when.md.

@@ -111,7 +111,7 @@ files::Location InputFiles::open(const files::Location& location, const std::str
     together(team_, [&] {
       if (team_.rank() == 0 && opened_.insert(location.path).second) files::expect_same_file(input);
     });
-    if (input.is_part_of_file()) chosen.dataset = input.chosen;
+    if (input.is_part_of_file()) chosen.name_dataset(input.chosen);
   }
   check(input, bytes);
   open_ = input;

@@ -43,14 +43,21 @@ void Dealer::take_out(Batch batch) {
   if (batch.end < whole.end) undealt_.insert({batch.end, whole.end});
 }
 
+std::int64_t Dealer::queued_at(int team) const {
+  std::int64_t dealt = 0;
+  for (const Batch batch : deals_[team]) dealt += batch.size();
+  return std::max<std::int64_t>(dealt - 1, 0);
+}
+
 std::int64_t Dealer::batch_size() const {
   const Batch next = *undealt_.begin();
   const double seconds = std::max(kBatchSeconds, kDealerSecondsABatch * limits_.teams);
   const auto by_time = std::int64_t(seconds / std::max(seconds_a_member_, 1e-9));
   const std::int64_t share = (limits_.members - next.first) / kLastBatchesATeam / limits_.teams;
   return std::max<std::int64_t>(
-      1, std::min({by_time, share, kFastestGrowth * largest_result_, limits_.largest_batch,
-                   next.size(), limits_.group - next.first % limits_.group}));
+      1,
+      std::min({by_time, share, kFastestGrowth * largest_result_, limits_.largest_batch,
+                next.size(), room() / limits_.teams, limits_.group - next.first % limits_.group}));
 }
 
 std::int64_t Dealer::start_of_last_members() const {
@@ -82,7 +89,8 @@ std::optional<Dealer::Deal> Dealer::next_deal() {
     take_out(batch);
     return give(teams.extract(teams.begin()).value(), batch);
   };
-  const bool may_run_ahead = waiting_bytes_ <= limits_.window_bytes && finished_ < most_finished_;
+  if (awaits_save()) return std::nullopt;
+  const bool may_run_ahead = waiting_bytes_ <= limits_.window_bytes;
   const bool is_wanted = first < wanted_end_ && (may_run_ahead || first == applied_);
   if (may_run_ahead && first >= start_of_last_members() && !idle_.empty() && *idle_.begin() != 0) {
     if (const std::optional<Batch> longest = longest_left()) {
@@ -112,7 +120,9 @@ std::optional<Dealer::Deal> Dealer::next_deal() {
 
 Dealer::Deal Dealer::give(int team, Batch batch) {
   const bool is_second = !deals_[team].empty();
+  queued_ -= queued_at(team);
   deals_[team].push_back(batch);
+  queued_ += queued_at(team);
   if (!is_second && to_resume_[team].empty()) with_one_deal_.insert(team);
   return {team, batch, is_second};
 }
@@ -125,7 +135,9 @@ void Dealer::note_result(int team, const Result& result) {
   std::deque<Batch>& deals = deals_[team];
   TESSEL_CHECK(!deals.empty() && deals.front().first == result.batch.first,
                "a team has run members that it was not dealt");
+  queued_ -= queued_at(team);
   deals.front().first = result.batch.end;
+  queued_ += queued_at(team);
   if (result.batch.size() > 0) {
     note_finished(result.batch, result.bytes);
     if (result.has_failed)
@@ -143,7 +155,9 @@ void Dealer::note_result(int team, const Result& result) {
 
   const bool gives_back = deals.front().size() > 0;
   if (gives_back) undealt_.insert(deals.front());
+  queued_ -= queued_at(team);
   deals.pop_front();
+  queued_ += queued_at(team);
   with_one_deal_.erase(team);
   if (deals.empty())
     note_free(team);

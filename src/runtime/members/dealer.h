@@ -56,8 +56,11 @@ class Dealer {
   std::optional<Deal> next_deal();
   void note_result(int team, const Result& result);
   void note_applied(std::int64_t members);
-  /// Once so many have finished, only the next in turn is dealt. Each save raises it.
+  /// No more than so many may finish, besides the one that each team is running. Each save raises
+  /// it.
   void set_most_finished(std::int64_t members) { most_finished_ = members; }
+
+  bool awaits_save() const { return room() <= 0; }
 
   /// How many members have finished, in any order. A batch that has failed does not count.
   std::int64_t finished() const { return finished_; }
@@ -73,6 +76,9 @@ class Dealer {
   void note_free(int team);
   void take_out(Batch batch);
   void note_finished(Batch batch, std::int64_t bytes);
+  /// How many more members may be dealt before the next save.
+  std::int64_t room() const { return most_finished_ - finished_ - queued_; }
+  std::int64_t queued_at(int team) const;
   std::int64_t batch_size() const;
   /// From here on a batch has one member.
   std::int64_t start_of_last_members() const;
@@ -91,6 +97,7 @@ class Dealer {
   std::int64_t applied_, finished_before_, waiting_bytes_ = 0;
   std::int64_t wanted_end_;  // None is needed after one that has failed.
   std::int64_t finished_ = applied_, most_finished_ = INT64_MAX;
+  std::int64_t queued_ = 0;  // Dealt, behind those that are running. They may finish unannounced.
   std::int64_t largest_result_ = 0;
   double seconds_a_member_ = 0;
   Lengths* lengths_ = nullptr;

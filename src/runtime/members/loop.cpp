@@ -36,7 +36,7 @@ Loop::Loop(Worker& worker, const plan::Members& step, Runner& runner, Lengths& l
   if (resumes) under_way = move_to_teams(worker.team, terms_->teams, state.paused);
   std::optional<Dealer> dealer = make_dealer(under_way);
   if (dealer && !resumes) dealer->use_lengths(lengths);
-  post_.emplace(worker, runner, terms_, group_, std::move(dealer), state.paused);
+  post_.emplace(worker, runner, terms_, group_, std::move(dealer), state.paused, finished_);
   post_->note_applied(position_.applied);
 }
 
@@ -64,21 +64,19 @@ std::optional<Dealer> Loop::make_dealer(const std::vector<Dealer::Deal>& under_w
                 position_.applied, finished, under_way);
 }
 
-bool Loop::run_iteration() {
-  limit_unsaved_members();
+Loop::Stop Loop::run_on() {
+  if (std::exchange(is_answering_, false)) post_->note_answer();
   auto& [applied, groups, counted, earlier_writes] = position_;
   while (applied < terms_->range.count) {
     const auto next = waiting_.find(applied);
     if (counted < (next == waiting_.end() ? reached_[applied] : next->second.report.iterations)) {
       ++counted;
       ++worker_.progress.splits.count;
-      return true;
-    }
-    if (next == waiting_.end() && groups < finished_ / group_) {
-      ++groups;
-      return true;
+      return Stop::iteration;
     }
     if (next == waiting_.end()) {
+      if (groups < groups_in(finished_)) return end_group();
+      if (wants_interim_save()) return Stop::interim;
       take_bulletin();
       continue;
     }
@@ -88,30 +86,50 @@ bool Loop::run_iteration() {
     reached_.erase(reached_.begin(), reached_.lower_bound(applied));
     post_->note_applied(applied);
     if (applied % wave_ == 0) counted = 0;
-    if (groups < applied / group_) {
-      ++groups;
-      return true;
-    }
+    if (groups < groups_in(applied)) return end_group();
   }
+  if (groups < groups_in(applied)) return end_group();
   finish();
-  return false;
+  return Stop::end;
 }
 
-/// Members are dealt even while the job waits for a save, so the dealer needs a limit of its own.
-/// The members that reach it also end enough iterations to bring the next save.
-void Loop::limit_unsaved_members() {
-  if (worker_.team.rank() != 0) return;
-  const std::optional<std::int64_t> saved = worker_.host.last_saved();
-  if (!saved) return;
-  finished_by_[worker_.progress.iterations] = finished_;
-  while (finished_by_.begin()->first < *saved) finished_by_.erase(finished_by_.begin());
-  post_->set_most_finished(finished_by_.begin()->second + job::kMostUnsavedIterations * group_);
+std::int64_t Loop::groups_in(std::int64_t members) const {
+  return members == terms_->range.count ? dense::divide_up(members, group_) : members / group_;
+}
+
+/// After the loop, only iterations count towards what may be lost. So members that have counted in
+/// groups are saved before the last of those ends.
+Loop::Stop Loop::end_group() {
+  if (group_ > 1 && leeway() == 1 && worker_.host.saves()) {
+    if (!std::exchange(has_saved_all_, true)) return Stop::interim;
+    post_->await_save();
+  }
+  ++position_.groups;
+  return Stop::iteration;
+}
+
+bool Loop::wants_interim_save() {
+  if (!std::exchange(is_save_asked_, false)) return false;
+  // A restart point can be made only on order, and an iteration's end may have served that since.
+  is_answering_ = worker_.host.saves() ||
+                  collectives::max_of_all(
+                      worker_.team, worker_.team.rank() == 0 && worker_.host.is_save_overdue()) > 0;
+  if (!is_answering_) post_->note_answer();
+  return is_answering_;
+}
+
+void Loop::note_snapshot() {
+  post_->note_snapshot(finished_);
+  // A member's snapshot may never be saved, but every one of a job's is.
+  if (worker_.host.saves() && !worker_.member_files && std::exchange(is_save_asked_, false))
+    post_->note_answer();
 }
 
 void Loop::take_bulletin() {
   Bulletin bulletin = post_->await_bulletin();
   for (const auto& [member, reached] : bulletin.under_way)
-    reached_[member] = std::max(reached_[member], reached.iterations);
+    reached_[member] = std::max(reached_[member], reached.point.iteration);
+  is_save_asked_ |= bulletin.asks_for_save;
   for (Report& report : bulletin.reports) {
     if (!report.has_failed()) finished_ += report.batch.size();
     Contribution& contribution = waiting_[report.batch.first];

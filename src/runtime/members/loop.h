@@ -29,11 +29,14 @@ class Loop {
   Loop(Worker& worker, const plan::Members& step, Runner& runner, Lengths& lengths, Terms terms,
        State state);
 
-  /// Goes on to the end of an iteration. Returns false, instead, if the loop is over.
-  bool run_iteration();
+  enum class Stop { iteration, interim, end };
+  /// Goes on to the end of an iteration or of the loop, or until the job is to be saved.
+  Stop run_on();
+  /// The job has taken a snapshot of the loop as it now is.
+  void note_snapshot();
 
   /// How many more iterations a replay might have ended before it applied the same member.
-  std::int64_t leeway() const { return terms_->range.count / group_ - position_.groups; }
+  std::int64_t leeway() const { return groups_in(terms_->range.count) - position_.groups; }
 
   const Position& position() const { return position_; }
   const std::map<std::int64_t, Contribution>& waiting() const { return waiting_; }
@@ -41,7 +44,10 @@ class Loop {
 
  private:
   std::optional<Dealer> make_dealer(const std::vector<Dealer::Deal>& under_way) const;
-  void limit_unsaved_members();
+  /// The last may be short.
+  std::int64_t groups_in(std::int64_t members) const;
+  Stop end_group();
+  bool wants_interim_save();
   void take_bulletin();
   void apply(Contribution contribution);
   void apply_to_values(const Report& report);
@@ -60,8 +66,10 @@ class Loop {
   std::map<std::int64_t, std::int64_t>
       reached_;  // By member: the iterations that it is known to have made.
   std::map<std::int64_t, Contribution> waiting_;
-  std::int64_t finished_ = 0;  // The members that are applied or waiting, but for failed batches.
-  std::map<std::int64_t, std::int64_t> finished_by_;  // By iteration, from the last save on.
+  std::int64_t finished_ = 0;   // The members that are applied or waiting, but for failed batches.
+  bool is_save_asked_ = false;  // By a bulletin.
+  bool is_answering_ = false;   // It has stopped for that save.
+  bool has_saved_all_ = false;
   std::optional<Post> post_;
 };
 

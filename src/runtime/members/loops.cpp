@@ -44,7 +44,9 @@ void Loops::run_step(const plan::Members& step) {
                  gather_terms(worker_, step, body.teams, body.copies),
                  std::exchange(parts_->restored, {}));
   }
-  const bool goes_on = loop && loop->run_iteration();
+  const Loop::Stop stop = loop ? loop->run_on() : Loop::Stop::end;
+  const bool goes_on = stop != Loop::Stop::end;
+  is_at_interim_ = stop == Loop::Stop::interim;
   worker_.frame.set(step.done, !goes_on);
   std::int64_t& began = worker_.progress.members_began;
   if (goes_on) {
@@ -58,8 +60,10 @@ void Loops::run_step(const plan::Members& step) {
 
 std::int64_t Loops::leeway() const { return parts_->loop ? parts_->loop->leeway() : 0; }
 
-void Loops::add_to(job::Snapshot& snapshot) const {
-  if (parts_->loop) add_loop(snapshot, worker_, *parts_->loop);
+void Loops::add_to(job::Snapshot& snapshot) {
+  if (!parts_->loop) return;
+  add_loop(snapshot, worker_, *parts_->loop);
+  parts_->loop->note_snapshot();
 }
 
 void Loops::restore(std::span<const job::SavedImage> images, const files::Relocation& moved) {

@@ -25,11 +25,13 @@ class Loops {
 
   /// Collective.
   void run_step(const plan::Members& step);
+  /// Whether that step has stopped for an interim save, and not at the end of an iteration.
+  bool is_at_interim() const { return is_at_interim_; }
   /// How many more iterations a replay might have ended when it came here. 0 outside a loop.
   std::int64_t leeway() const;
 
   /// Adds the loop that is under way, if any. Sends nothing.
-  void add_to(job::Snapshot& snapshot) const;
+  void add_to(job::Snapshot& snapshot);
   /// Collective. The loop goes on at its next step.
   void restore(std::span<const job::SavedImage> images, const files::Relocation& moved);
 
@@ -38,6 +40,7 @@ class Loops {
 
   Worker& worker_;
   std::unique_ptr<Parts> parts_;
+  bool is_at_interim_ = false;
 };
 
 }  // namespace tessel::runtime::members

@@ -6,6 +6,7 @@
 #include "comm/collectives/setup.h"
 #include "front/tree/members.h"
 #include "runtime/executor.h"
+#include "runtime/members/save_watch.h"
 #include "runtime/snapshot.h"
 
 namespace tessel::runtime::members {
@@ -85,9 +86,13 @@ MemberJob::Setting MemberJob::setting_for(const Worker& outer, std::uint32_t bod
   job.tiles = teams.tiles();
   job.first_period_s = outer.progress.splits.first_period_s;
   job.profile = job.survey = job.keeps_inputs = false;
-  return {std::move(job),       outer.team.own_tiles().begin,
-          outer.host.saves(),   outer.host.lists_inputs(),
-          outer.host.machine(), may_read_files(plan) ? outer.host.lender() : nullptr};
+  return {std::move(job),
+          outer.team.own_tiles().begin,
+          outer.host.saves(),
+          outer.host.takes_snapshots(),
+          outer.host.lists_inputs(),
+          outer.host.machine(),
+          may_read_files(plan) ? outer.host.lender() : nullptr};
 }
 
 MemberJob::MemberJob(Setting setting, transport::Tunnel::Mouth mouth, Handlers handlers)
@@ -123,6 +128,7 @@ void MemberJob::run(const Task& task) {
       if (!resumes) begin_member(task);
       engine_->files.begin_member(done.end);
       pauses_.begin_member();
+      limit_ = 0;
       engine_->executor.run(engine_->meter);
       if (!end_member() || done.end == task.batch.end) break;
     }
@@ -258,17 +264,42 @@ void MemberJob::hand_over(bool ends_task) {
 
 void MemberJob::end_iteration(std::int64_t iteration,
                               const std::function<job::Snapshot()>& snapshot,
-                              const std::function<void()>& /*progress*/) {
-  if (!setting_.saves || !pauses_.is_due(iteration)) return;
-  const job::Snapshot state = snapshot();
-  pauses_.set_bytes(bytes_of_state(state));
-  if (!pauses_.is_due(iteration)) return;
+                              const std::function<void()>& progress) {
+  if (setting_.saves && iteration % kSaveInterval == 0) {
+    pause(iteration, snapshot(), Urgency::wants_save);
+  } else if (setting_.takes_snapshots && pauses_.is_due(iteration)) {
+    const job::Snapshot state = snapshot();
+    pauses_.set_bytes(bytes_of_state(state));
+    if (pauses_.is_due(iteration)) pause(iteration, state, Urgency::can_wait);
+  }
+  if (!setting_.saves || iteration < std::max(limit_, job::kMostUnsavedIterations)) return;
+  const std::int64_t member = contribution_.report.batch.end;
+  handlers_.await_save(member, iteration + 1 - job::kMostUnsavedIterations, progress);
+  limit_ = handlers_.last_saved(member).iteration + job::kMostUnsavedIterations;
+}
 
+void MemberJob::save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,
+                             const std::function<void()>& /*progress*/) {
+  pause(point, snapshot(), setting_.saves ? Urgency::wants_save : Urgency::can_wait);
+}
+
+bool MemberJob::is_save_overdue() const { return setting_.takes_snapshots && pauses_.is_overdue(); }
+
+std::optional<job::Point> MemberJob::last_saved() const {
+  if (!setting_.saves) return std::nullopt;
+  return handlers_.last_saved(contribution_.report.batch.end);
+}
+
+void MemberJob::pause(job::Point point, const job::Snapshot& state, Urgency urgency) {
+  pauses_.set_bytes(bytes_of_state(state));
+  Paused paused{contribution_.report.batch.end, point,
+                std::make_shared<const TileStates>(encode_state(state)),
+                urgency == Urgency::wants_save};
+  for (const Event& event : events_)
+    if (const auto* input = std::get_if<job::Input>(&event)) paused.inputs.push_back(*input);
   if (contribution_.report.batch.size() > 0) hand_over(/*ends_task=*/false);
-  const Paused paused{contribution_.report.batch.end, iteration,
-                      std::make_shared<const TileStates>(encode_state(state))};
-  handlers_.on_paused(paused);
   pauses_.note_pause(paused);
+  handlers_.on_paused(std::move(paused));
 }
 
 std::size_t MemberJob::bytes_of_state(const job::Snapshot& snapshot) const {
@@ -301,7 +332,11 @@ TileStates MemberJob::encode_state(const job::Snapshot& snapshot) {
 }
 
 void MemberJob::read_input(const job::Input& input) {
-  if (input.kind != job::Input::Kind::library) events_.emplace_back(input);
+  const auto is_it = [&](const Event& event) {
+    return std::holds_alternative<job::Input>(event) && std::get<job::Input>(event) == input;
+  };
+  if (input.kind != job::Input::Kind::library && std::ranges::none_of(events_, is_it))
+    events_.emplace_back(input);
 }
 
 void MemberJob::print(std::int64_t /*number*/, const std::string& line) {

@@ -41,7 +41,7 @@ class MemberJob final : job::Host {
   struct Setting {
     job::Job job;
     TileId own_tile;  // The first of the worker whose members these are.
-    bool saves = false, lists_inputs = false;
+    bool saves = false, takes_snapshots = false, lists_inputs = false;
     std::string machine;
     const files::Lender* lender = nullptr;  // The worker's, which it uses while its members run.
   };
@@ -50,6 +50,11 @@ class MemberJob final : job::Host {
     std::function<void(Paused)> on_paused;
     MemberFiles::Ask ask;
     std::function<std::vector<Rows>(RowsNeeded)> fetch;
+    /// The point of a member's last copy that the job has saved, and a wait until it is `least`.
+    std::function<job::Point(std::int64_t member)> last_saved;
+    std::function<void(std::int64_t member, job::Point least,
+                       const std::function<void()>& progress)>
+        await_save;
   };
 
   static Setting setting_for(const Worker& outer, std::uint32_t body, Teams teams);
@@ -75,6 +80,8 @@ class MemberJob final : job::Host {
   /// Returns whether another member may join the contribution.
   bool end_member();
   void hand_over(bool ends_task);
+  enum class Urgency { can_wait, wants_save };
+  void pause(job::Point point, const job::Snapshot& state, Urgency urgency);
   std::size_t bytes_of_state(const job::Snapshot& snapshot) const;
   TileStates encode_state(const job::Snapshot& snapshot);
 
@@ -85,6 +92,11 @@ class MemberJob final : job::Host {
   std::string machine() const override { return setting_.machine; }
   files::Lender* lender() override { return lender_.get(); }
   bool saves() const override { return setting_.saves; }
+  bool takes_snapshots() const override { return setting_.takes_snapshots; }
+  void save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,
+                    const std::function<void()>& progress) override;
+  bool is_save_overdue() const override;
+  std::optional<job::Point> last_saved() const override;
   void running(std::int64_t /*iteration*/) override {}
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>& progress) override;
@@ -107,7 +119,8 @@ class MemberJob final : job::Host {
   bool may_be_refused_ = false;
   Clock::time_point began_;  // The contribution's first member.
   std::vector<Event> events_;
-  PauseTimer pauses_{team_};
+  PauseTimer pauses_{team_, std::chrono::seconds(setting_.job.first_period_s)};
+  std::int64_t limit_ = 0;  // The member may pass this iteration only if more has been saved.
 };
 
 }  // namespace tessel::runtime::members

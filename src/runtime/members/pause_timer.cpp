@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// A state is copied at most this often, and at most at this rate. That is a tenth of what a slow
-/// disk takes.
+/// disk takes. But any is copied twice in a period of saves.
 constexpr auto kShortestPeriod = 20ms;
 constexpr auto kPeriodPerByte = 100ns;
 
@@ -22,8 +22,8 @@ constexpr std::size_t kMostKeptBytes = 64 << 20;
 }  // namespace
 
 void PauseTimer::begin_member() {
-  last_time_.reset();
-  next_conference_ = 0;
+  last_time_ = Clock::now();
+  last_iteration_ = next_conference_ = 0;
   bytes_ = 0;
 }
 
@@ -36,15 +36,13 @@ bool PauseTimer::is_due(std::int64_t iteration) {
 
 std::int64_t PauseTimer::iterations_to_wait(std::int64_t iteration) {
   const Clock::time_point now = Clock::now();
-  if (!last_time_) {
-    last_time_ = now;
-    last_iteration_ = iteration;
-  }
   std::erase_if(copies_, [](const auto& copy) { return copy.expired(); });
   if (copies_.size() >= 2 && copies_.size() * bytes_ > kMostKeptBytes) return 1;
 
-  const Clock::duration past = now - *last_time_;
-  const Clock::duration left = kShortestPeriod + kPeriodPerByte * std::int64_t(bytes_) - past;
+  const Clock::duration past = now - last_time_;
+  const Clock::duration left =
+      kShortestPeriod +
+      std::min<Clock::duration>(kPeriodPerByte * std::int64_t(bytes_), save_period_ / 2) - past;
   if (left <= 0s || has_low_thresholds()) return 0;
   if (iteration == last_iteration_) return 1;
   const Clock::duration each = past / (iteration - last_iteration_) + 1ns;
@@ -53,7 +51,7 @@ std::int64_t PauseTimer::iterations_to_wait(std::int64_t iteration) {
 
 void PauseTimer::note_pause(const Paused& paused) {
   last_time_ = Clock::now();
-  last_iteration_ = paused.iterations;
+  last_iteration_ = paused.point.iteration;
   if (team_.size() > 1) copies_.push_back(paused.state);
 }
 

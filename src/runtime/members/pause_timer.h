@@ -6,14 +6,18 @@
 
 namespace tessel::runtime::members {
 
-/// Decides after which of its iterations a member copies its state for the checkpoint.
+/// Decides after which of its iterations a member copies its state, besides those that are
+/// due by their count. Such copies keep the saves of slow members fresh.
 class PauseTimer {
  public:
-  explicit PauseTimer(collectives::Team& team) : team_(team) {}
+  PauseTimer(collectives::Team& team, std::chrono::seconds save_period)
+      : team_(team), save_period_(save_period) {}
 
   void begin_member();
   /// Collective, and the same on all the team's workers. They confer only now and then.
   bool is_due(std::int64_t iteration);
+  /// Whether a copy has waited too long for the end of an iteration. Not collective.
+  bool is_overdue() const { return Clock::now() - last_time_ > save_period_ / 2; }
   /// This worker's share of the state, which is copied less often if it is large.
   void set_bytes(std::size_t bytes) { bytes_ = bytes; }
   void note_pause(const Paused& paused);
@@ -24,7 +28,8 @@ class PauseTimer {
   std::int64_t iterations_to_wait(std::int64_t iteration);
 
   collectives::Team& team_;
-  std::optional<Clock::time_point> last_time_;  // Of a pause, or else of the first iteration's end.
+  Clock::duration save_period_;
+  Clock::time_point last_time_;  // Of a pause, or else of the member's start.
   std::int64_t last_iteration_ = 0, next_conference_ = 0;
   std::size_t bytes_ = 0;
   std::vector<std::weak_ptr<const TileStates>> copies_;

@@ -1,5 +1,7 @@
 #include "runtime/members/paused.h"
 
+#include <atomic>
+
 #include "base/encoding.h"
 #include "comm/collectives/setup.h"
 
@@ -7,10 +9,11 @@ namespace tessel::runtime::members {
 namespace {
 
 struct Part {
-  std::int64_t member = 0, iterations = 0;
+  std::int64_t member = 0;
+  job::Point point;
   int tile = 0;
   std::string state;
-  TESSEL_FIELDS(member, iterations, tile, state)
+  TESSEL_FIELDS(member, point, tile, state)
 };
 
 /// Each member goes to the team that has its first tile. So nothing moves if the workers are as
@@ -28,13 +31,13 @@ std::vector<Dealer::Deal> choose_teams(collectives::Team& all, Teams teams,
 
 std::vector<Paused> receive_parts(transport::Endpoint& endpoint, transport::Tag tag,
                                   std::int64_t count) {
-  std::map<std::pair<std::int64_t, std::int64_t>, TileStates> states;
+  std::map<std::pair<std::int64_t, job::Point>, TileStates> states;
   for (; count > 0; --count) {
     endpoint.wait_until([&] { return endpoint.any_sender(tag).has_value(); });
     const transport::Buffer bytes = endpoint.try_receive(endpoint.any_sender(tag).value(), tag);
     std::optional<Part> part = encoding::decode<Part>(text_of(bytes.bytes()));
     if (!part) throw WorldError("the state of a member of an `each` is garbled");
-    states[{part->member, part->iterations}][part->tile] = std::move(part->state);
+    states[{part->member, part->point}][part->tile] = std::move(part->state);
   }
   std::vector<Paused> paused;
   paused.reserve(states.size());
@@ -45,17 +48,23 @@ std::vector<Paused> receive_parts(transport::Endpoint& endpoint, transport::Tag 
 
 }  // namespace
 
+std::uint64_t Paused::new_version() {
+  static std::atomic<std::uint64_t> latest = 0;
+  return ++latest;
+}
+
 std::vector<Dealer::Deal> move_to_teams(collectives::Team& all, Teams teams,
                                         std::vector<Paused>& paused) {
   std::vector<Dealer::Deal> deals = choose_teams(all, teams, paused);
   transport::Endpoint& endpoint = all.endpoint();
   const transport::Tag tag = endpoint.new_tag();
-  for (const auto& [member, iterations, state] : std::exchange(paused, {})) {
-    const auto deal = std::ranges::find(deals, Batch{member, member + 1}, &Dealer::Deal::batch);
+  for (const Paused& one : std::exchange(paused, {})) {
+    const auto deal =
+        std::ranges::find(deals, Batch{one.member, one.member + 1}, &Dealer::Deal::batch);
     TESSEL_CHECK(deal != deals.end(), "a checkpoint has only part of a member");
-    for (const auto& [tile, bytes] : *state)
+    for (const auto& [tile, bytes] : *one.state)
       endpoint.send(Rank(teams.leader_of(deal->team) + teams.ownership().owner_of(TileId(tile))),
-                    tag, bytes_of(encoding::encode(Part{member, iterations, tile, bytes})));
+                    tag, bytes_of(encoding::encode(Part{one.member, one.point, tile, bytes})));
   }
   if (teams.is_left_over(all.rank())) return deals;
 

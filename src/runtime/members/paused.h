@@ -1,6 +1,8 @@
 // The state of a member that is under way, as a checkpoint holds it.
 #pragma once
 
+#include "base/job/job.h"
+#include "base/job/point.h"
 #include "runtime/members/dealer.h"
 
 namespace tessel::runtime::members {
@@ -8,10 +10,16 @@ namespace tessel::runtime::members {
 /// By the member's own tiles. Each worker of its team has some of them.
 using TileStates = std::map<int, std::string>;
 
-/// A member as it was after one of its own iterations.
+/// A member as it was at one point of its own history.
 struct Paused {
-  std::int64_t member = 0, iterations = 0;
+  static std::uint64_t new_version();
+
+  std::int64_t member = 0;
+  job::Point point;
   std::shared_ptr<const TileStates> state;
+  bool wants_save = false;         // Otherwise it waits for a save that is made anyway.
+  std::vector<job::Input> inputs;  // That it has read.
+  std::uint64_t version = new_version();
 };
 
 /// A job may resume on other workers than saved it. This chooses a team for each member, and leaves

@@ -8,10 +8,20 @@ namespace {
 constexpr Rank kDealer{0};
 constexpr int kFanOut = 8;
 
+/// A loop that resumes has just been saved. One that begins may follow iterations that are not.
+SaveWatch::Work saved_at_start(const Worker& worker, const std::vector<Paused>& paused,
+                               std::int64_t finished) {
+  const job::Point now = worker.progress.point();
+  SaveWatch::Work work{finished -
+                       (now.iteration - worker.host.last_saved().value_or(now).iteration)};
+  for (const Paused& one : paused) work.under_way[one.member] = one.point;
+  return work;
+}
+
 }  // namespace
 
 Post::Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms, std::int64_t group,
-           std::optional<Dealer> dealer, const std::vector<Paused>& paused)
+           std::optional<Dealer> dealer, const std::vector<Paused>& paused, std::int64_t finished)
     : worker_(worker),
       endpoint_(worker.team.endpoint()),
       tag_(endpoint_.new_tag()),
@@ -22,10 +32,15 @@ Post::Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms, s
                   ? Rank(-1)
                   : teams_.leader_of(teams_.team_of(endpoint_.rank()))),
       group_(group),
-      dealer_(std::move(dealer)) {
+      saves_(saved_at_start(worker, paused, finished)),
+      dealer_(std::move(dealer)),
+      finished_when_asked_(saves_.saved().finished) {
+  runner_.note_saved(saves_.saved().under_way);
   if (dealer_) {
     announced_before_ = dealer_->finished_before();
     announced_ = dealer_->finished();
+    if (worker.host.saves())
+      dealer_->set_most_finished(saves_.saved().finished + job::kMostUnsavedIterations);
   }
   for (const Paused& one : paused) paused_[one.member] = one;
   endpoint_.share_core(&runner.is_computing());
@@ -35,6 +50,7 @@ Post::Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms, s
 Post::~Post() {
   endpoint_.end_errand(*this);
   endpoint_.share_core(nullptr);
+  endpoint_.sleep_lightly(false);
 }
 
 Bulletin Post::await_bulletin() {
@@ -50,11 +66,11 @@ Bulletin Post::await_bulletin() {
 /// The leader has told of it, so this worker is at least making its own part.
 void Post::adopt_state(const Reached& reached) {
   const auto known = paused_.find(reached.member);
-  if (known != paused_.end() && known->second.iterations >= reached.iterations) return;
-  std::map<std::int64_t, Paused>& states = unannounced_[reached.member];
-  endpoint_.wait_until([&] { return states.contains(reached.iterations); });
-  paused_[reached.member] = std::move(states[reached.iterations]);
-  states.erase(states.begin(), states.upper_bound(reached.iterations));
+  if (known != paused_.end() && known->second.point >= reached.point) return;
+  std::map<job::Point, Paused>& states = unannounced_[reached.member];
+  endpoint_.wait_until([&] { return states.contains(reached.point); });
+  paused_[reached.member] = std::move(states[reached.point]);
+  states.erase(states.begin(), states.upper_bound(reached.point));
 }
 
 Parcels Post::await_parcels(const Report& report) {
@@ -86,10 +102,34 @@ void Post::note_applied(std::int64_t members) {
   endpoint_.progress();
 }
 
-void Post::set_most_finished(std::int64_t members) {
-  dealer_->set_most_finished(members);
-  has_changed_ = true;
-  endpoint_.progress();
+void Post::note_snapshot(std::int64_t finished) {
+  if (!worker_.host.saves()) return;
+  SaveWatch::Work work{finished};
+  for (const auto& [member, one] : paused_) work.under_way[member] = one.point;
+  saves_.note_snapshot(worker_.progress.point(), std::move(work));
+  endpoint_.sleep_lightly(true);
+}
+
+void Post::note_answer() { answer_ = worker_.progress.point(); }
+
+void Post::await_save() {
+  endpoint_.wait_until([&] { return !saves_.awaits_save(); });
+}
+
+bool Post::look_for_save() {
+  if (!saves_.awaits_save() && !answer_) return false;
+  // A restart point is made at once.
+  const job::Point saved = worker_.host.last_saved().value_or(worker_.progress.point());
+  const bool is_answered = answer_ && saved >= *answer_;
+  if (is_answered) {
+    answer_.reset();
+    has_asked_ = false;
+  }
+  if (!saves_.note_saved(saved)) return is_answered;
+  endpoint_.sleep_lightly(saves_.awaits_save());
+  runner_.note_saved(saves_.saved().under_way);
+  if (dealer_) dealer_->set_most_finished(saves_.saved().finished + job::kMostUnsavedIterations);
+  return true;
 }
 
 std::size_t Post::send(Rank to, const Message& message) {
@@ -114,7 +154,8 @@ bool Post::advance() {
     has_moved = true;
   }
   has_moved |= answer_questions();
-  if (!has_moved) return false;
+  has_moved |= look_for_save();
+  if (!has_moved && !should_ask_for_save()) return false;
   if (dealer_) deal();
   tell_of_progress();
   start_tasks();
@@ -207,20 +248,22 @@ void Post::on(Rank from, ParcelsSent sent) {
 }
 
 void Post::on(Paused paused) {
-  const Reached reached{paused.member, paused.iterations, leader_};
+  const Reached reached{paused.member, paused.point, leader_};
+  const bool is_leader = endpoint_.rank() == leader_, wants_save = paused.wants_save;
   if (teams_.size() == 1) {
     paused_[reached.member] = std::move(paused);
-    return;
+  } else {
+    unannounced_[reached.member][reached.point] = std::move(paused);
+    if (is_leader) send(kDealer, reached);
   }
-  unannounced_[reached.member][reached.iterations] = std::move(paused);
-  if (endpoint_.rank() == leader_) send(kDealer, reached);
+  if (is_leader && wants_save) send(kDealer, SaveWanted{});
 }
 
 /// The job's iterations follow those of the member whose turn it is.
 void Post::tell_of_progress() {
   const auto next = paused_.find(applied_);
   if (next == paused_.end() || endpoint_.rank() != leader_) return;
-  const Reached reached{applied_, next->second.iterations, leader_};
+  const Reached reached{applied_, next->second.point, leader_};
   if (std::exchange(told_, reached) != reached) send(kDealer, reached);
 }
 
@@ -250,11 +293,22 @@ void Post::on(Rank from, Reported reported) {
 void Post::on(Rank /*from*/, Reached reached) {
   if (reached.member < announced_before_) return;
   Reached& known = next_bulletin_.under_way[reached.member];
-  if (known.iterations < reached.iterations) known = reached;
+  if (known.point < reached.point) known = reached;
+}
+
+/// Members that count one by one mostly end enough iterations to bring their own saves.
+bool Post::should_ask_for_save() const {
+  // Nobody would take a bulletin after the last report.
+  if (!dealer_ || has_asked_ || announced_ == terms_->range.count) return false;
+  const std::int64_t unsaved =
+      dealer_->finished() - std::max(finished_when_asked_, saves_.saved().finished);
+  const bool are_many = group_ > 1 && worker_.host.saves() && unsaved >= kSaveInterval;
+  return is_save_wanted_ || are_many || (unsaved > 0 && dealer_->awaits_save()) ||
+         worker_.host.is_save_overdue();
 }
 
 /// A bulletin wakes every worker, so reports wait until they end an iteration or a group, hold up
-/// the dealer, or may end the job.
+/// the dealer, may end the job, or are to be saved.
 void Post::deal() {
   while (const auto deal = dealer_->next_deal())
     for (int i = 0; i < teams_.size(); ++i)
@@ -264,7 +318,13 @@ void Post::deal() {
   const bool is_due = may_fail || finished / group_ > announced_before_ / group_ ||
                       dealer_->finished() / group_ > announced_ / group_ ||
                       (finished > announced_before_ && dealer_->awaits_applying());
-  if (!is_due && !next_bulletin_.under_way.contains(finished)) return;
+  if (should_ask_for_save()) {
+    next_bulletin_.asks_for_save = has_asked_ = true;
+    is_save_wanted_ = false;
+    finished_when_asked_ = dealer_->finished();
+  } else if (!is_due && !next_bulletin_.under_way.contains(finished)) {
+    return;
+  }
   announced_before_ = finished;
   announced_ = dealer_->finished();
   refusable_.erase(refusable_.begin(), refusable_.lower_bound(finished));

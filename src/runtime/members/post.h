@@ -4,31 +4,35 @@
 
 #include "runtime/members/dealer.h"
 #include "runtime/members/runner.h"
+#include "runtime/members/save_watch.h"
 
 namespace tessel::runtime::members {
 
-/// This member is under way, and its team holds its state after so many iterations.
+/// This member is under way, and its team holds its state at this point of its own.
 struct Reached {
-  std::int64_t member = 0, iterations = 0;
+  std::int64_t member = 0;
+  job::Point point;
   int leader = 0;
   bool operator==(const Reached&) const = default;
-  TESSEL_FIELDS(member, iterations, leader)
+  TESSEL_FIELDS(member, point, leader)
 };
 
 /// What rank 0 tells all workers, down a tree. All get the same bulletins in the same order.
 struct Bulletin {
   std::vector<Report> reports;
   std::map<std::int64_t, Reached> under_way;  // By member.
-  TESSEL_FIELDS(reports, under_way)
+  bool asks_for_save = false;
+  TESSEL_FIELDS(reports, under_way, asks_for_save)
 };
 
 /// All the messages of one run of an `each`, on one worker. They move whenever that waits for
 /// anything, so members are dealt during a save or a write too.
 class Post final : transport::Errand {
  public:
-  /// Collective. Only rank 0 has a `dealer`. The `paused` members go on here.
+  /// Collective. Only rank 0 has a `dealer`. The `paused` members go on here, and so many
+  /// others have `finished`.
   Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms, std::int64_t group,
-       std::optional<Dealer> dealer, const std::vector<Paused>& paused);
+       std::optional<Dealer> dealer, const std::vector<Paused>& paused, std::int64_t finished);
   Post(const Post&) = delete;
   ~Post();
 
@@ -36,8 +40,12 @@ class Post final : transport::Errand {
   /// Once for each report of each bulletin.
   Parcels await_parcels(const Report& report);
   void note_applied(std::int64_t members);
-  /// As the Dealer's. Only on rank 0.
-  void set_most_finished(std::int64_t members);
+  /// The job has taken a snapshot of `paused`, and of so many finished members.
+  void note_snapshot(std::int64_t finished);
+  /// Its last snapshot is the one that a bulletin has asked for.
+  void note_answer();
+  /// Waits until its last snapshot is saved.
+  void await_save();
   /// Members' questions about files wait while the job writes one.
   void set_writing(bool is_writing) { is_writing_ = is_writing; }
 
@@ -75,8 +83,11 @@ class Post final : transport::Errand {
     bool may_be_refused = false;
     TESSEL_FIELDS(report, ends_task, seconds, bytes, may_be_refused)
   };
+  struct SaveWanted {
+    TESSEL_NO_FIELDS
+  };
   using Message = std::variant<Dealt, RowsWanted, RowsSent, ParcelsSent, Reported, Reached,
-                               Bulletin, Question, Answer>;
+                               SaveWanted, Bulletin, Question, Answer>;
   struct Pending {
     Task task;
     std::size_t parts = 0;   // It starts once it has so many Rows.
@@ -94,6 +105,7 @@ class Post final : transport::Errand {
   void on(Rank from, ParcelsSent sent);
   void on(Rank from, Reported reported);
   void on(Rank from, Reached reached);
+  void on(Rank /*from*/, SaveWanted /*wanted*/) { is_save_wanted_ = true; }
   void on(Rank from, Bulletin bulletin);
   void on(Rank from, Question question);
   void on(Rank from, Answer answer);
@@ -112,6 +124,9 @@ class Post final : transport::Errand {
   void start_tasks();
   void tell_of_progress();
   bool answer_questions();
+  /// Lets members go further if more is saved. Returns whether anything has changed.
+  bool look_for_save();
+  bool should_ask_for_save() const;
   void deal();
 
   Worker& worker_;
@@ -126,8 +141,9 @@ class Post final : transport::Errand {
 
   std::deque<Pending> pending_;
   std::map<std::int64_t, Paused> paused_;
-  /// States that no bulletin has named yet, by member and iterations.
-  std::map<std::int64_t, std::map<std::int64_t, Paused>> unannounced_;
+  /// States that no bulletin has named yet, by member.
+  std::map<std::int64_t, std::map<job::Point, Paused>> unannounced_;
+  SaveWatch saves_;
   std::set<std::int64_t>
       handed_over_;  // Batches whose reports have yet to come back, by first member.
   Reached told_{-1};
@@ -142,6 +158,10 @@ class Post final : transport::Errand {
   std::int64_t announced_ = 0;         // How many are in bulletins.
   std::vector<std::pair<Rank, Question>> questions_;
   bool is_writing_ = false;
+  // It asks for one save at a time, which serves all the members that have wanted one by then.
+  bool is_save_wanted_ = false, has_asked_ = false;
+  std::optional<job::Point> answer_;
+  std::int64_t finished_when_asked_ = 0;
 };
 
 }  // namespace tessel::runtime::members

@@ -21,13 +21,13 @@ struct Runner::Desk {
   using Reply = std::variant<Answer, std::vector<Rows>>;
 
   void serve() try {
-    MemberJob job(std::move(setting), std::move(mouth.value()),
-                  {[this](Finished finished) { post(std::move(finished)); },
-                   [this](Paused paused) { post(std::move(paused)); },
-                   [this](Question question) { return std::get<Answer>(ask(std::move(question))); },
-                   [this](RowsNeeded needed) {
-                     return std::get<std::vector<Rows>>(ask(std::move(needed)));
-                   }});
+    MemberJob job(
+        std::move(setting), std::move(mouth.value()),
+        {[this](Finished finished) { post(std::move(finished)); },
+         [this](Paused paused) { post(std::move(paused)); },
+         [this](Question question) { return std::get<Answer>(ask(std::move(question))); },
+         [this](RowsNeeded needed) { return std::get<std::vector<Rows>>(ask(std::move(needed))); },
+         std::bind_front(&Desk::last_saved, this), std::bind_front(&Desk::await_save, this)});
     while (const std::optional<Task> task = next_task()) job.run(*task);
   } catch (...) {
     post(std::current_exception());
@@ -62,6 +62,29 @@ struct Runner::Desk {
     return std::move(*std::exchange(reply, nullptr));
   }
 
+  job::Point last_saved(std::int64_t member) {
+    const std::lock_guard lock(mutex);
+    return saved_point(member);
+  }
+
+  job::Point saved_point(std::int64_t member) const {
+    const auto found = saved.find(member);
+    return found == saved.end() ? job::Point() : found->second;
+  }
+
+  void await_save(std::int64_t member, job::Point least, const std::function<void()>& progress) {
+    std::unique_lock lock(mutex);
+    is_computing = false;
+    while (saved_point(member) < least) {
+      if (is_closed) throw WorldError("the job has ended");
+      has_mail.wait_for(lock, std::chrono::milliseconds(2));
+      lock.unlock();
+      progress();
+      lock.lock();
+    }
+    is_computing = true;
+  }
+
   void give(Reply given) {
     std::unique_lock lock(mutex);
     reply = std::make_unique<Reply>(std::move(given));
@@ -80,6 +103,7 @@ struct Runner::Desk {
   std::deque<Task> tasks;
   int unfinished = 0;  // Those, and the one in hand.
   std::unique_ptr<Reply> reply;
+  std::map<std::int64_t, job::Point> saved;  // By member.
   std::vector<News> news;
   bool is_closed = false;
 };
@@ -117,6 +141,13 @@ void Runner::give(Task task) {
 void Runner::give(Answer answer) { desk_->give(std::move(answer)); }
 
 void Runner::give(std::vector<Rows> rows) { desk_->give(std::move(rows)); }
+
+void Runner::note_saved(std::map<std::int64_t, job::Point> points) {
+  std::unique_lock lock(desk_->mutex);
+  desk_->saved = std::move(points);
+  lock.unlock();
+  desk_->has_mail.notify_one();
+}
 
 std::vector<Runner::News> Runner::take_news() {
   if (!desk_->has_news) return {};

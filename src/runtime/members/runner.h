@@ -23,11 +23,13 @@ class Runner {
   void give(Task task);
   void give(Answer answer);
   void give(std::vector<Rows> rows);
+  /// How far the job has saved each member that is under way here.
+  void note_saved(std::map<std::int64_t, job::Point> points);
   std::vector<News> take_news();
   /// Between the thread and its team on other machines. Returns whether there were any.
   bool carry_messages() { return tunnel_.advance(); }
 
-  /// It has a task, and is not waiting for an answer or for rows.
+  /// It has a task, and is not waiting for an answer, rows or a save.
   const std::atomic<bool>& is_computing() const;
 
  private:

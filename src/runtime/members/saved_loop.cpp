@@ -43,12 +43,12 @@ std::span<const std::byte> plain(const Value& value) {
   return std::as_bytes(std::span(&value, 1));
 }
 
-/// The runs are its iterations, its first tile here, and the states of that and the next ones.
+/// The runs are its point, its first tile here, and the states of that and the next ones.
 Paused paused_from(std::int64_t member, std::vector<std::string> runs) {
   auto state = std::make_shared<TileStates>();
   int tile = from_bytes<int>(bytes_of(runs.at(1)).data());
   for (std::string& bytes : std::span(runs).subspan(2)) (*state)[tile++] = std::move(bytes);
-  return {member, from_bytes<std::int64_t>(bytes_of(runs[0]).data()), std::move(state)};
+  return {member, from_bytes<job::Point>(bytes_of(runs[0]).data()), std::move(state)};
 }
 
 /// What tile 0 holds for all.
@@ -84,13 +84,14 @@ void add_loop(job::Snapshot& snapshot, const Worker& worker, const Loop& loop) {
       pieces_of(tile).push_back(piece_of(kParcel, first, run, std::move(runs)));
     }
   }
-  // The job takes a step for each iteration of its longest member, so no two runs share a version.
   for (const auto& [member, latest] : loop.paused()) {
     const auto paused = std::make_shared<Paused>(latest);  // A later one may come during the save.
-    Runs runs{plain(paused->iterations), plain(paused->state->begin()->first)};
+    if (!worker.host.saves())
+      for (const job::Input& input : paused->inputs) worker.host.read_input(input);
+    Runs runs{plain(paused->point), plain(paused->state->begin()->first)};
     for (const auto& [tile, bytes] : *paused->state) runs.push_back(bytes_of(bytes));
     snapshot.images.front().pieces.push_back(
-        piece_of(kPaused, member, run + paused->iterations, std::move(runs), paused));
+        piece_of(kPaused, member, std::int64_t(paused->version), std::move(runs), paused));
   }
 }
 

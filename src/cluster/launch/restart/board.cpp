@@ -26,14 +26,16 @@ std::int64_t RestartBoard::furthest() const {
 }
 
 bool RestartBoard::have_all_ended(std::int64_t iteration) const {
-  return std::ranges::all_of(lines_.subspan(1),
-                             [&](const Line& line) { return line.iteration >= iteration; });
+  return std::ranges::all_of(lines_.subspan(1), [&](const Line& line) {
+    return line.iteration >= iteration || line.given.load() == lines_[0].given.load();
+  });
 }
 
 checkpoint::CheckpointId RestartBoard::order(checkpoint::Epoch epoch) const {
   Line& order = lines_.front();
   order.iteration = kComing;
-  order.epoch = epoch;
+  order.point.epoch = epoch;
+  order.given = std::chrono::steady_clock::now();
   order.iteration = furthest() + 1;
   return {epoch, order.iteration};
 }
@@ -42,10 +44,26 @@ std::optional<checkpoint::CheckpointId> RestartBoard::end_iteration(int worker,
                                                                     std::int64_t iteration) const {
   lines_[1 + worker].iteration = iteration;
   const Line& order = lines_.front();
-  std::int64_t named = order.iteration;
-  for (; named == kComing; named = order.iteration) std::this_thread::yield();
-  if (named != iteration) return std::nullopt;
-  return checkpoint::CheckpointId{order.epoch, iteration};
+  for (;; std::this_thread::yield()) {
+    const auto given = order.given.load();
+    const std::int64_t named = order.iteration;
+    if (named == kComing || given != order.given.load()) continue;
+    if (named != iteration || given == lines_[1 + worker].given.load()) return std::nullopt;
+    return obey_at(worker, iteration);
+  }
 }
+
+bool RestartBoard::is_overdue(int worker) const {
+  return !has_obeyed(worker) &&
+         std::chrono::steady_clock::now() - lines_[0].given.load() > std::chrono::seconds(1);
+}
+
+checkpoint::CheckpointId RestartBoard::obey_at(int worker, job::Point point) const {
+  Line& own = lines_[1 + worker];
+  own.given = lines_[0].given.load();
+  return own.point = checkpoint::CheckpointId::at(lines_[0].point.epoch, point);
+}
+
+checkpoint::CheckpointId RestartBoard::made() const { return lines_[1].point; }
 
 }  // namespace tessel::launch

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -29,13 +30,25 @@ class RestartBoard {
 
   /// Returns the restart point that the worker is to make now, if any.
   std::optional<checkpoint::CheckpointId> end_iteration(int worker, std::int64_t iteration) const;
+  /// Whether an order has waited long for an iteration's end, and this worker has yet to obey it.
+  bool is_overdue(int worker) const;
+  /// The workers have agreed to obey it at this interim point instead.
+  checkpoint::CheckpointId obey_at(int worker, job::Point point) const;
+  /// Where the last order was obeyed, once all workers have.
+  checkpoint::CheckpointId made() const;
 
  private:
   struct alignas(64) Line {
     std::atomic<std::int64_t> iteration;
-    checkpoint::Epoch epoch;
+    /// When the order was given; for a worker, the last that it has obeyed.
+    std::atomic<std::chrono::steady_clock::time_point> given;
+    checkpoint::CheckpointId point;  // The order has only the epoch.
   };
   static constexpr std::int64_t kComing = -1;
+
+  bool has_obeyed(int worker) const {
+    return lines_[1 + worker].given.load() == lines_[0].given.load();
+  }
 
   std::span<Line> lines_;  // The order, and then each worker's.
 };

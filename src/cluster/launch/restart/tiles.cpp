@@ -50,10 +50,10 @@ TileWriter::TileWriter(const std::filesystem::path& folder, checkpoint::CopyName
       stager_(name.epoch, memory_.get(), 0),
       planner_(name.tiles) {}
 
-void TileWriter::write(std::int64_t iteration, const job::Snapshot& snapshot) {
+void TileWriter::write(job::Point point, const job::Snapshot& snapshot) {
   copy_.emplace(file_);
   copy_->retire();  // Or it would make the job's directory again after its user has removed that.
-  stager_.stage(iteration, snapshot, *this);
+  stager_.stage(point, snapshot, *this);
   copy_.reset();
 }
 

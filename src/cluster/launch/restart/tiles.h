@@ -21,7 +21,7 @@ class TileWriter final : private checkpoint::Stager::Node {
   checkpoint::Epoch epoch() const { return epoch_; }
   /// Returns once it is synced. The last point must have been recorded. After a WorldError only a
   /// new epoch can go on.
-  void write(std::int64_t iteration, const job::Snapshot& snapshot);
+  void write(job::Point point, const job::Snapshot& snapshot);
 
  private:
   /// So a restart point takes only a few megabytes of memory.

@@ -49,10 +49,11 @@ FileDescriptor make_file(int workers) {
 }  // namespace
 
 struct alignas(64) Board::Notices {
-  std::atomic<std::int64_t> saved, next_save, limit, gate_ns, logged_lines;
+  std::atomic<std::uint64_t> saved;  // The word of a point.
+  std::atomic<std::int64_t> next_save, limit, gate_ns, logged_lines;
   std::atomic<std::uint64_t> reception;  // Its offset in the file, where its length comes first.
   std::atomic<std::uint32_t> posts;
-  std::atomic<bool> pinned, gate_closed, lanes_closed, copy_is_ready;
+  std::atomic<bool> pinned, gate_closed, is_overdue, lanes_closed, copy_is_ready;
 };
 
 /// Where a rank's address is in the file. The offset is 0 until it is there.
@@ -99,12 +100,15 @@ Board::Vitals& Board::vitals(int worker) const {
 
 std::uint64_t Board::staging_offset(int worker) { return (2 + worker) * kRegionBytes; }
 
-// Whoever sees that it may go further also sees where to take the next snapshot.
+// Whoever sees that it may go further also sees what is saved, and whoever sees that also sees
+// where to take the next snapshot.
 void Board::post_gate(const protocol::Gate& gate) {
-  if (!notices().gate_closed || gate.saved > notices().saved) notices().gate_ns = now_ns();
+  if (!notices().gate_closed || gate.saved_point().word() != notices().saved)
+    notices().gate_ns = now_ns();
+  notices().is_overdue = gate.is_overdue;
   notices().next_save = gate.next_save;
+  notices().saved = gate.saved_point().word();
   notices().limit = gate.limit;
-  notices().saved = gate.saved;
   notices().gate_closed = false;
   wake_workers();
 }
@@ -112,7 +116,8 @@ void Board::post_gate(const protocol::Gate& gate) {
 protocol::Gate Board::gate() const {
   const bool closed = notices().gate_closed;
   const std::int64_t limit = notices().limit;
-  return {notices().saved, notices().next_save, limit, closed};
+  const auto saved = job::Point::from_word(notices().saved);
+  return {saved.iteration, notices().next_save, limit, closed, saved.interim, notices().is_overdue};
 }
 
 // As in Dekker's algorithm: a worker posts its iteration and then looks at the gate, and this

@@ -24,7 +24,7 @@ struct Staged {
 
 /// The memory that a node shares with its workers for one epoch. It is a sparse memory file, with
 /// one region for the notices below, one for the addresses of other ranks, and one for each worker
-/// to stage its checkpoints in. A worker's iteration costs it one store and three loads here.
+/// to stage its checkpoints in. A worker's iteration costs it one store and a few loads here.
 class Board {
  public:
   /// Written by one worker, and read by the node.

@@ -29,7 +29,7 @@ WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, const Work
       vitals_(board.vitals(index_)),
       channel_(start.channel.get()),
       stager_(order.epoch, board.descriptor(), Board::staging_offset(index_)),
-      staged_(order.from.iteration),
+      staged_(order.from.point()),
       last_line_(*start.last_line) {}
 
 std::string WorkerHost::address_of(int rank) {
@@ -41,7 +41,7 @@ std::string WorkerHost::address_of(int rank) {
 }
 
 void WorkerHost::load_checkpoint() {
-  if (order_.from.iteration == 0) return;
+  if (order_.from.is_start()) return;
   tessel::TileRun own = collectives::Ownership(job_.tiles, job_.processes).tiles_of(Rank(rank_));
   wait_until([&] { return board_.copy_is_ready(); }, nullptr);
   images_ = stager_.load(checkpoint::read_copy(order_.copy), order_.from, {own.begin, own.end});
@@ -114,7 +114,7 @@ void WorkerHost::running(std::int64_t iteration) {
     trickle_.note_recovery(Seconds(Clock::now() - born_).count());
   }
   for (const says::Line& line : std::exchange(saved_lines_, {})) print(line.number, line.text);
-  printed_by_snapshot_[iteration] = printed_by_iteration_ = printed_;
+  printed_by_snapshot_[staged_] = printed_by_iteration_ = printed_;
   tell(says::Running{});
   if (order_.saves) wait_until([&] { return board_.gate().next_save > iteration; }, nullptr);
   meter_.begin_iteration(seconds());
@@ -129,6 +129,7 @@ void WorkerHost::end_iteration(std::int64_t iteration,
   printed_by_iteration_ = printed_;
   auto may_go_on = [&] {
     protocol::Gate gate = board_.gate();
+    if (is_saving(gate)) return !gate.holds(iteration);
     meter_.note_saved(gate.saved, seconds(board_.gate_posted()));
     if (gate.next_save == iteration && staged_ < iteration) {
       progress_ = progress;
@@ -140,25 +141,38 @@ void WorkerHost::end_iteration(std::int64_t iteration,
   meter_.begin_iteration(seconds());
 }
 
-void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot) {
+void WorkerHost::save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,
+                              const std::function<void()>& progress) {
+  wait_until([&] { return !is_saving(board_.gate()); }, progress);
+  meter_.note_saved(staged_.iteration, seconds(board_.gate_posted()));
+  progress_ = progress;
+  stage(point, snapshot);
+}
+
+bool WorkerHost::is_save_overdue() const {
+  const protocol::Gate gate = board_.gate();
+  return gate.is_overdue && !is_saving(gate);
+}
+
+void WorkerHost::stage(job::Point point, const std::function<job::Snapshot()>& snapshot) {
   if (staging_)
     trickle_.note_save(staging_->bytes + optional_bytes_, optional_bytes_,
                        seconds(board_.gate_posted()) - snapshot_s_);
   snapshot_s_ = seconds();
   job::Snapshot state = snapshot();
   if (rank_ == 0) unlogged_lines_.add_to(state.images.front(), board_.logged_lines());
-  staging_ = {iteration, iteration - state.passes.last_end, state.passes.last_length, 0,
+  staging_ = {point.iteration, point.iteration - state.passes.last_end, state.passes.last_length, 0,
               snapshot_s_};
   optional_bytes_ = 0;
-  stager_.stage(iteration, state, *this, trickle_.allowance(snapshot_s_ - seconds(born_)));
+  stager_.stage(point, state, *this, trickle_.allowance(snapshot_s_ - seconds(born_)));
   std::erase_if(printed_by_snapshot_, [&](const auto& one) { return one.first < staged_; });
-  printed_by_snapshot_[iteration] = printed_;
-  staged_ = iteration;
+  printed_by_snapshot_[point] = printed_;
+  staged_ = point;
 }
 
-std::optional<std::int64_t> WorkerHost::last_saved() const {
+std::optional<job::Point> WorkerHost::last_saved() const {
   static_assert(job::kMostUnsavedIterations == protocol::kMaxUnsavedIterations);
-  return order_.saves ? std::optional(board_.gate().saved) : std::nullopt;
+  return order_.saves ? std::optional(board_.gate().saved_point()) : std::nullopt;
 }
 
 bool WorkerHost::has_room_for(std::uint64_t bytes) {
@@ -219,7 +233,11 @@ job::ClosingLines WorkerHost::lines_since(const job::ClosingLines& earlier) cons
 void WorkerHost::expect_changes(const job::Changes& made, const std::function<void()>& progress) {
   if (!job::is_of_history(made, order_.from.iteration, order_.changes)) {
     lacks("the history of the tunables");
-    throw files::Changed(fmt::format("the job cannot resume, because its checkpoint of iteration {} is of a history with other changes to the tunables. Restore its directory and its scratch from one backup, or add --accept-older", order_.from.iteration));
+    throw files::Changed(
+        fmt::format("the job cannot resume, because its checkpoint of iteration {} is of a history "
+                    "with other changes to the tunables. Restore its directory and its scratch "
+                    "from one backup, or add --accept-older",
+                    order_.from.iteration));
   }
   while (job::count_alike(made, order_.changes) < made.size()) {
     if (rank_ == 0) tell(says::Recalled{made});
@@ -239,7 +257,7 @@ void WorkerHost::finished(const job::Summary& summary) {
 }
 
 void WorkerHost::tell_unsaved_lines() const {
-  const auto saved = printed_by_snapshot_.find(board_.gate().saved);
+  const auto saved = printed_by_snapshot_.find(board_.gate().saved_point());
   if (rank_ == 0 && job_.is_tunable && saved != printed_by_snapshot_.end())
     tell(says::Closing{lines_since(saved->second)});
 }

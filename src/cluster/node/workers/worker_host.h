@@ -47,7 +47,10 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>& progress) override;
   void print(std::int64_t number, const std::string& line) override;
-  std::optional<std::int64_t> last_saved() const override;
+  void save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,
+                    const std::function<void()>& progress) override;
+  bool is_save_overdue() const override;
+  std::optional<job::Point> last_saved() const override;
   void passed_line(std::int64_t number) override { last_line_ = number; }
   void finished(const job::Summary& summary) override;
   /// For when the program has met an error of its own.
@@ -64,7 +67,9 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   SubmitterLine line_to_submitter() const;
   InputList input_list() const;
   job::ClosingLines lines_since(const job::ClosingLines& earlier) const;
-  void stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot);
+  /// Whether its last snapshot is not yet saved. The gate's plan for the next is then void.
+  bool is_saving(const protocol::Gate& gate) const { return staged_ > gate.saved_point(); }
+  void stage(job::Point point, const std::function<job::Snapshot()>& snapshot);
   bool has_room_for(std::uint64_t bytes) override;
   void post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf) override;
   void await_slot(int slot) override;
@@ -80,11 +85,12 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   const Clock::time_point born_ = Clock::now();
   UnloggedLines unlogged_lines_;
   std::optional<std::vector<job::SavedImage>> images_;
-  std::int64_t staged_ = 0, next_line_ = 0;
+  job::Point staged_;
+  std::int64_t next_line_ = 0;
   /// All that this worker has printed: by now, by the last iteration's end, and by its last
   /// snapshots.
   job::ClosingLines printed_, printed_by_iteration_;
-  std::map<std::int64_t, job::ClosingLines> printed_by_snapshot_;
+  std::map<job::Point, job::ClosingLines> printed_by_snapshot_;
   volatile std::int64_t& last_line_;
   mutable std::optional<JobDirectory> directory_;
   std::optional<Sender> sender_;
