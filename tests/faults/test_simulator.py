@@ -65,8 +65,8 @@ PLANTED = {
     "a stutter goes unseen": ("health.cpp", "kLeastStill = 0.25;", "kLeastStill = 2;", "stutters was not replaced"),
     "announcing before the record is synced": (
         "leader.cpp",
-        "if (!last_commit_) commit(all->iteration);",
-        "commit(all->iteration), release(*all);",
+        "if (!last_commit_) commit(all->point);",
+        "commit(all->point), release(*all);",
         "had its record",
     ),
     "going on without a majority": (
@@ -242,6 +242,11 @@ def simulate(program, first, count):
 def test_no_schedule_breaks_a_promise(first):
     done = simulate(SIMULATOR, first, 2_500)
     assert done.returncode == 0, f"{done.stdout}{done.stderr}Replay one with: {SIMULATOR} SEED"
+
+
+def test_nor_does_any_with_saves_between_iterations():
+    done = subprocess.run([SIMULATOR, "interim", "0", "2500"], capture_output=True, text=True)
+    assert done.returncode == 0, f"{done.stdout}{done.stderr}Replay one with: {SIMULATOR} interim SEED"
 
 
 @pytest.mark.parametrize("seed", [1235, 20619, 86366, 174005, 200099, 401354, 412112, 512333, 516153, 872577, 874919, 965267, 1241779, 1703770, 3512861, 10005308, 10019926, 10059502, 10062597, 30124886, 50899649, 73019322, 420517448, 2084761776])

@@ -25,7 +25,8 @@ std::string describe(const Message& message) {
     return fmt::format("{} in epoch {}", kind_of(order->what), order->epoch.number);
   }
   if (auto* report = std::get_if<Report>(&message)) {
-    return fmt::format("Report of stage {}, iteration {}", int(report->stage), report->iteration);
+    return fmt::format("Report of stage {}, point {}.{}", int(report->stage),
+                       report->point.iteration, report->point.interim);
   }
   if (auto* fault = std::get_if<Fault>(&message)) return "Fault: " + fault->text + fault->other;
   return kind;
@@ -288,7 +289,7 @@ void Cluster::observe(const Process& from, const Peer& to, const Message& messag
   const auto* order = std::get_if<Order>(&message);
   if (!order) return;
   if (const auto* release = std::get_if<Release>(&order->what)) {
-    referee.called_saved({order->epoch, release->gate.saved});
+    referee.called_saved(CheckpointId::at(order->epoch, release->gate.saved_point()));
   } else if (const auto* adopt = std::get_if<Adopt>(&order->what)) {
     if (std::ssize(adopt->roster.seats) < adopt->roster.size()) return;  // The root sent all of it.
     std::vector<Referee::Participant> seats;

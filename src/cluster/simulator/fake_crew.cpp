@@ -52,7 +52,7 @@ void FakeCrew::start(const CheckpointId& from, const protocol::Begin& begin) {
   workshop_.referee.workers_started(epoch_->roster.epoch, from);
   epoch_->started = true;
   epoch_->gate = begin.gate;
-  epoch_->image.checkpoint = {epoch_->roster.epoch, from.iteration};
+  epoch_->image.checkpoint = CheckpointId::at(epoch_->roster.epoch, from.point());
   meet_neighbours();
   soon(workshop_.clock.about(30ms), [this] { member_->workers_listening({}); });
   soon(workshop_.clock.about(50ms), [this, from, begin] { load(from, begin.sources); });
@@ -64,7 +64,7 @@ void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::CopySo
   if (epoch_->tiles.begin == 0) own.input = workshop_.input;
   for (int tile = epoch_->tiles.begin; tile < epoch_->tiles.end; ++tile) {
     own.values.push_back(workshop_.program.start()[tile]);
-    bool found = from.iteration == 0, out_of_reach = false;
+    bool found = from.is_start(), out_of_reach = false;
     const auto take = [&](const Image& image, TileRun tiles) {
       found = true;
       own.values.back() = image.values[tile - tiles.begin];
@@ -89,7 +89,7 @@ void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::CopySo
   for (const auto& [number, line] : own.lines) member_->printed({number, {line}});
   epoch_->loaded = true;
   workshop_.referee.loaded(epoch_->roster.epoch, epoch_->tiles);
-  if (from.iteration > 0) save_again_once_all_have_loaded();
+  if (!from.is_start()) save_again_once_all_have_loaded();
   run_if_ready();
 }
 
@@ -132,8 +132,8 @@ void FakeCrew::run_if_ready() {
 
 void FakeCrew::release(const protocol::Gate& gate) {
   epoch_->meter.note_saved(gate.saved, now_s());
-  const bool is_news = std::exchange(epoch_->gate, gate).next_save != gate.next_save;
-  if (epoch_->started && is_news && gate.next_save == iteration()) stage();
+  epoch_->gate = gate;
+  if (epoch_->started && !is_saving() && gate.next_save == iteration()) stage();
 }
 
 std::int64_t FakeCrew::hold() {
@@ -194,7 +194,21 @@ std::optional<protocol::Health> FakeCrew::health() {
   return health;
 }
 
+bool FakeCrew::perhaps_save_interim(const std::vector<FakeCrew*>& crews) {
+  if (!workshop_.makes_interim_saves || iteration() == workshop_.program.iterations) return false;
+  // They come in runs, and a worker waits for one before it makes the next.
+  const bool is_in_run = epoch_->image.checkpoint.interim > 0;
+  if (workshop_.clock.below(20) >= (is_in_run ? 14 : 1)) return false;
+  if (std::ranges::any_of(crews, &FakeCrew::is_saving)) return true;
+  for (FakeCrew* crew : crews) {
+    ++crew->epoch_->image.checkpoint.interim;
+    crew->stage();
+  }
+  return true;
+}
+
 void FakeCrew::stage() {
+  epoch_->staged = epoch_->image.checkpoint.point();
   epoch_->pace = epoch_->meter.end_staging({.iteration = iteration(), .began_s = now_s()}, now_s());
   store(epoch_->tiles, epoch_->image);
   ship(epoch_->image);
@@ -230,7 +244,7 @@ bool FakeCrew::mend() {
     // A write that was under way has gone to the same file.
     const auto [copy, is_new] = disk_.copies().emplace(name, images);
     for (int slot : {0, 1}) {
-      if (copy->second[slot].checkpoint.iteration == 0) copy->second[slot] = images[slot];
+      if (copy->second[slot].checkpoint.is_start()) copy->second[slot] = images[slot];
     }
   }
   return true;
@@ -289,7 +303,8 @@ void FakeCrew::make_due_changes() {
 void FakeCrew::drive() {
   std::vector<FakeCrew*> crews = ready_crews();
   if (crews.empty()) return soon(40ms, [this] { drive(); });
-  make_due_changes();
+  if (epoch_->image.checkpoint.interim == 0) make_due_changes();
+  if (perhaps_save_interim(crews)) return soon(40ms, [this] { drive(); });
   std::vector<std::uint64_t> values;
   for (FakeCrew* crew : crews) {
     std::ranges::copy(crew->epoch_->image.values, std::back_inserter(values));
@@ -316,10 +331,10 @@ void FakeCrew::drive() {
   for (FakeCrew* crew : crews) {
     EpochState& epoch = *crew->epoch_;
     epoch.image.values.assign(values.begin() + epoch.tiles.begin, values.begin() + epoch.tiles.end);
-    epoch.image.checkpoint.iteration = done;
+    epoch.image.checkpoint = {epoch.roster.epoch, done};
     epoch.meter.begin_iteration(0);
     epoch.meter.end_iteration(1e-6 * workshop_.iteration_time.count());
-    if (epoch.gate.next_save == done) crew->stage();
+    if (epoch.gate.next_save == done && !crew->is_saving()) crew->stage();
   }
   Time slowest{};
   for (FakeCrew* crew : crews) {

@@ -22,6 +22,7 @@ struct Workshop {
   std::set<int> walled;                     // Hosts that take no connection for copies.
   std::set<int> small;                      // Hosts that say that they lack the room for a share.
   std::set<int> unable;                     // Hosts whose workers cannot load, as without an input.
+  bool makes_interim_saves = false;
   bool has_wild_pace = false;  // Saves are said to cost anything, so that all intervals are tried.
   std::set<int> sick;          // Hosts whose workers crash soon after they start.
   std::set<int> stuttering;    // Hosts that stand still most of the time.
@@ -86,6 +87,7 @@ class FakeCrew final : public protocol::Crew {
     DiskContents::Copies removed;  // Open, but no longer on the disk.
     job::Changes changes;
     std::size_t changes_made = 0;
+    job::Point staged;
     bool started = false, loaded = false, running = false;
   };
 
@@ -97,7 +99,10 @@ class FakeCrew final : public protocol::Crew {
   void meet_neighbours();
   void run_if_ready();
   double now_s() const { return 1e-6 * workshop_.clock.now().count(); }
+  bool is_saving() const { return epoch_->staged > epoch_->gate.saved_point(); }
   void stage();
+  /// Returns whether they stop for one.
+  bool perhaps_save_interim(const std::vector<FakeCrew*>& crews);
   /// Puts the removed copies back on the disk. False if that has no room.
   bool mend();
   void keep_mending();

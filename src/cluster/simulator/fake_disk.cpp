@@ -26,7 +26,7 @@ void Archive::add(TileRun tiles, const Image& image, int all_tiles, const Checkp
   if (tiles.begin == 0) {
     CheckpointId latest;
     for (const CheckpointId& one : whole(all_tiles))
-      latest = std::ranges::max(latest, one, {}, &CheckpointId::iteration);
+      latest = std::ranges::max(latest, one, {}, &CheckpointId::point);
     std::erase_if(checkpoints_, [&](auto& old) {
       return old.first < image.checkpoint && old.first != latest && old.first != kept;
     });
@@ -70,7 +70,7 @@ void FakeDisk::in_order(Action write, OnWritten then) {
     Written written{fails ? "the disk is full" : ""};
     for (const auto& [name, images] : drive_.contents.copies) {
       for (const Image& image : images) {
-        if (image.checkpoint.iteration > 0 && image.checkpoint.epoch == name.epoch)
+        if (!image.checkpoint.is_start() && image.checkpoint.epoch == name.epoch)
           written.holdings.push_back({image.checkpoint, name.tiles});
       }
     }

@@ -51,7 +51,7 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::span<const Parti
     epoch.holders.insert(holder.store);
   epoch.configurations = {adopt.record.configurations.back()};
   epoch.from = adopt.record.checkpoint;
-  epoch.origin = adopt.record.checkpoint.iteration;
+  epoch.origin = adopt.record.checkpoint.point();
   epoch.owes_at_most = excuse_of(seats);
   epoch.is_forsaken = forsaken_.contains(seats.front().store);
   for (const Participant& seat : seats) seated_.insert(seat.store);
@@ -70,12 +70,12 @@ std::optional<std::int64_t> Referee::excuse_of(std::span<const Participant> seat
 }
 
 /// How much of what `earlier` has saved `later` must keep.
-std::int64_t Referee::owed(Epoch earlier, Epoch later) const {
+job::Point Referee::owed(Epoch earlier, Epoch later) const {
   if (epochs_.at(earlier).is_forsaken != epochs_.at(later).is_forsaken) return 0;
-  std::int64_t iteration = epochs_.at(earlier).saved;
+  job::Point point = epochs_.at(earlier).saved;
   for (auto at = epochs_.upper_bound(earlier); at != epochs_.upper_bound(later); ++at)
-    iteration = std::min(iteration, at->second.owes_at_most.value_or(iteration));
-  return iteration;
+    point = std::min(point, at->second.owes_at_most.value_or(point));
+  return point;
 }
 
 void Referee::reconfigured(const checkpoint::Record& record) {
@@ -89,7 +89,7 @@ void Referee::loaded(Epoch epoch, TileRun tiles) {
 }
 
 void Referee::overwritten(const CheckpointId& checkpoint, Epoch epoch) const {
-  if (checkpoint.iteration == 0 || checkpoint.epoch == epoch) return;
+  if (checkpoint.is_start() || checkpoint.epoch == epoch) return;
   require(checkpoint.epoch < epoch, "epoch {} wrote into a file that a later one had adopted",
           epoch.number);
   const EpochFacts& facts = epochs_.at(epoch);
@@ -117,7 +117,7 @@ void Referee::record_begun(const CheckpointId& checkpoint) const {
 }
 
 void Referee::record_synced(checkpoint::StoreId store, const CheckpointId& checkpoint) {
-  if (checkpoint.iteration > 0) recorders_[checkpoint].insert(store);
+  if (!checkpoint.is_start()) recorders_[checkpoint].insert(store);
 }
 
 bool Referee::is_recorded(const CheckpointId& checkpoint) const {
@@ -135,16 +135,16 @@ bool Referee::is_recorded(const CheckpointId& checkpoint) const {
 
 void Referee::called_saved(const CheckpointId& checkpoint) {
   EpochFacts& epoch = epochs_.at(checkpoint.epoch);
-  if (checkpoint.iteration == epoch.saved) return;
+  if (checkpoint.point() == epoch.saved) return;
   require_two_copies(checkpoint, "called saved");
   require(is_recorded(checkpoint),
           "iteration {} was called saved before every holder and a majority had its record",
           checkpoint.iteration);
-  epoch.saved = checkpoint.iteration;
+  epoch.saved = checkpoint.point();
   for (auto later = epochs_.upper_bound(checkpoint.epoch); later != epochs_.end(); ++later) {
     require(later->second.saved < 0 || later->second.origin >= owed(checkpoint.epoch, later->first),
             "epoch {} saved iteration {} after a later epoch had resumed from {}",
-            checkpoint.epoch.number, checkpoint.iteration, later->second.origin);
+            checkpoint.epoch.number, checkpoint.iteration, later->second.origin.iteration);
   }
   latest_saved_ = std::max(latest_saved_, checkpoint.iteration);
   saving_epoch_ = std::max(saving_epoch_, checkpoint.epoch);
@@ -155,9 +155,9 @@ void Referee::workers_started(Epoch epoch, const CheckpointId& from) {
           "epoch {} began after the user had been told that the job had finished", epoch.number);
   begun_epoch_ = std::max(begun_epoch_, epoch);
   for (auto earlier = epochs_.begin(); earlier->first < epoch; ++earlier) {
-    require(from.iteration >= owed(earlier->first, epoch),
+    require(from.point() >= owed(earlier->first, epoch),
             "epoch {} resumed from iteration {} although {} was saved", epoch.number,
-            from.iteration, earlier->second.saved);
+            from.iteration, earlier->second.saved.iteration);
   }
 }
 
@@ -165,7 +165,7 @@ void Referee::computed(Epoch epoch, std::int64_t iteration) const {
   const EpochFacts& facts = epochs_.at(epoch);
   require(facts.origin == 0 || facts.saved >= facts.origin,
           "epoch {} computed before its tiles were on two machines again", epoch.number);
-  std::int64_t saved = std::max<std::int64_t>(facts.saved, 0);
+  std::int64_t saved = std::max<std::int64_t>(facts.saved.iteration, 0);
   require(iteration <= saved + kMostLost, "iteration {} ran with only {} saved", iteration, saved);
 }
 

@@ -98,15 +98,15 @@ class Referee {
     int loaded_tiles = 0;
     std::set<checkpoint::StoreId> holders;
     std::vector<checkpoint::Configuration> configurations;  // The last that were proposed.
-    std::int64_t saved = -1, origin = 0;
+    job::Point saved = -1, origin;
     std::uint32_t revision = 0;
     /// If it has an excuse: it may forget earlier epochs' saves beyond this iteration, unless a
     /// client has heard of them. The excuse does not cover its own saves, or any later ones.
-    std::optional<std::int64_t> owes_at_most;
+    std::optional<job::Point> owes_at_most;
     bool is_forsaken = false;
   };
   std::optional<std::int64_t> excuse_of(std::span<const Participant> seats) const;
-  std::int64_t owed(Epoch earlier, Epoch later) const;
+  job::Point owed(Epoch earlier, Epoch later) const;
   /// Whether all holders, and a majority of the voters, have its record or a later one.
   bool is_recorded(const CheckpointId& checkpoint) const;
   void require_two_copies(const CheckpointId& checkpoint, const char* deed) const;

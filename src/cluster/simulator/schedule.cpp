@@ -83,12 +83,14 @@ Shape draw_shape(Clock& clock, Kind kind) {
 
 class Schedule {
  public:
-  Schedule(std::uint64_t seed, Kind kind, std::ostream* trace)
+  Schedule(std::uint64_t seed, Kind kind, std::ostream* trace, Saves saves)
       : clock_(seed),
         kind_(kind),
         shape_(draw_shape(clock_, kind_)),
         cluster_(clock_, shape_, trace),
-        faults_(cluster_) {}
+        faults_(cluster_) {
+    cluster_.workshop.makes_interim_saves = saves == Saves::also_between;
+  }
 
   std::optional<std::string> run(Totals& totals) {
     try {
@@ -656,9 +658,10 @@ class Schedule {
 
 }  // namespace
 
-std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std::ostream* trace) {
+std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std::ostream* trace,
+                                        Saves saves) {
   const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
-  auto violation = Schedule(seed, kind, trace).run(totals);
+  auto violation = Schedule(seed, kind, trace, saves).run(totals);
   const std::map<std::uint64_t, Kind> seconds{
       {3, Kind::divided},   {13, Kind::muted},     {5, Kind::slow},      {15, Kind::shaken},
       {7, Kind::late},      {17, Kind::moved},     {9, Kind::racks},     {19, Kind::dusk},
@@ -666,11 +669,11 @@ std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std:
       {6, Kind::haunted},   {8, Kind::edited},     {10, Kind::forsaken}, {12, Kind::rewound},
       {14, Kind::deserted}, {16, Kind::succeeded}, {18, Kind::disabled}};
   if (!violation && seconds.contains(seed % 20))
-    violation = Schedule(seed, seconds.at(seed % 20), trace).run(totals);
+    violation = Schedule(seed, seconds.at(seed % 20), trace, saves).run(totals);
   const Kind thirds[] = {Kind::cleaned, Kind::drained,    Kind::preempted,
                          Kind::sick,    Kind::stuttering, Kind::harried};
   if (violation || seed % 3 != 0) return violation;
-  return Schedule(seed, thirds[seed / 3 % std::size(thirds)], trace).run(totals);
+  return Schedule(seed, thirds[seed / 3 % std::size(thirds)], trace, saves).run(totals);
 }
 
 }  // namespace tessel::simulator

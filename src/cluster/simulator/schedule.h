@@ -55,8 +55,11 @@ struct Totals {
   double simulated_s = 0;
 };
 
+enum class Saves { at_iterations, also_between };
+
 /// Returns the promise that was broken, if any. What happens is written to `trace`, unless that is
 /// null.
-std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std::ostream* trace);
+std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std::ostream* trace,
+                                        Saves saves = Saves::at_iterations);
 
 }  // namespace tessel::simulator
