@@ -267,6 +267,7 @@ void Coordinator::drop(const Peer& peer, const std::string& why) {
     preparing()->promises.erase(peer);
   }
   if (halting()) halting()->unanswered.erase(peer);
+  if (halting() && halting()->salvage) halting()->salvage->lose(peer);
   if (leading()) lose(*leading(), peer, "machine " + gone.mapped().profile.name + " " + why);
 }
 

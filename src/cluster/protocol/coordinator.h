@@ -21,6 +21,7 @@
 #include "cluster/protocol/clients.h"
 #include "cluster/protocol/crash_loops.h"
 #include "cluster/protocol/leader.h"
+#include "cluster/protocol/salvage.h"
 #include "cluster/protocol/stragglers.h"
 #include "cluster/protocol/suspects.h"
 
@@ -140,6 +141,7 @@ class Coordinator {
         halted;                           // Of each configuration.
     std::optional<std::int64_t> ceiling;  // For the outcome, once enough have halted.
     Ticks waited = 0;
+    std::optional<Salvage> salvage;  // It follows the halt.
   };
   struct Ending {
     Outcome outcome;
@@ -222,6 +224,7 @@ class Coordinator {
   std::string shortfall_of(const Follower& follower) const;
   void watch_spares(const Leading& phase);
   int suspicion_of(const Follower& follower) const;
+  std::vector<Candidate> candidates_of(const Preparing& phase) const;
   void try_to_lead(Preparing& phase, bool client_agrees = false);
   bool pardon(const Preparing& phase);
   Ticks patience_before_pause(const Preparing& phase) const;
@@ -258,6 +261,9 @@ class Coordinator {
   void finish(Outcome outcome);
   void hear(Halting& phase, const Peer& peer, const Message& message);
   void tick(Halting& phase);
+  /// Announces the outcome, once the archive has all that it can get.
+  void conclude(Halting& phase);
+  bool is_record_final();
   bool has_latest_record() const;
   bool confirms_stop(const Halting& phase) const;
   void announce(Outcome outcome);
@@ -317,6 +323,7 @@ class Coordinator {
   // What outlasts an epoch.
   std::int64_t iteration_ = 0;
   job::Point furthest_saved_;
+  std::string last_caveat_;  // Of any epoch so far.
   Archiving archiving_;
   Needs needs_;
   Pacer pacer_;

@@ -68,24 +68,69 @@ void Coordinator::finish(Outcome outcome) {
     for (const checkpoint::Configuration& voters : record_->configurations)
       phase.halted.emplace_back(voters, 0);
   }
-  // A ceiling names only an iteration, so it would vouch for an earlier save within that.
-  if (leader() && record_->revision > 0 &&
-      (record_->checkpoint.interim == 0 || job_.has_archived(record_->checkpoint)))
-    phase.ceiling = record_->checkpoint.iteration;
+  if (is_record_final()) phase.ceiling = record_->checkpoint.iteration;
   phase_ = std::move(phase);
 }
 
+/// Whether nothing later is saved, if enough machines now halt. Between two epochs that is so if
+/// the next would begin from this record, and lacks only the machines to run on.
+bool Coordinator::is_record_final() {
+  if (!record_ || record_->revision == 0) return false;
+  if (!preparing()) return leader() != nullptr;
+  const auto is_later = [&](const CheckpointId& one) {
+    return one.point() > record_->checkpoint.point();
+  };
+  if (!pause_ || consent_.given || !has_latest_record() ||
+      std::ranges::any_of(job_.archived, is_later))
+    return false;
+  Circumstances now = circumstances();
+  now.is_contested = true;  // So no restarted node counts, whose disk might be old.
+  const auto result = choose(job_, candidates_of(*preparing()), now);
+  const auto* shortage = std::get_if<Shortage>(&result);
+  return shortage && !shortage->at_stake;
+}
+
 void Coordinator::hear(Halting& phase, const Peer& peer, const Message& message) {
+  if (phase.salvage) {
+    if (const auto* reply = std::get_if<ArchiveReply>(&message)) phase.salvage->hear(peer, *reply);
+    if (const auto* beat = std::get_if<HeartbeatReply>(&message); beat && !beat->idle)
+      phase.waited = 0;
+    return conclude(phase);
+  }
   if (!std::holds_alternative<Halted>(message) || phase.unanswered.erase(peer) == 0) return;
   phase.holders.erase(peer);
   phase.answers.add(followers_.at(peer).profile);
   for (auto& [voters, count] : phase.halted)
     count += voters.contains(followers_.at(peer).profile.store);
   const auto is_majority = [](const auto& one) { return 2 * one.second > one.first.size(); };
-  if (!phase.ends_an_epoch || !phase.holders.empty() ||
-      !std::ranges::all_of(phase.halted, is_majority))
-    return;
+  if (!phase.holders.empty() || !std::ranges::all_of(phase.halted, is_majority)) return;
   phase.outcome.ceiling = phase.ceiling;
+  if (phase.ends_an_epoch) conclude(phase);
+}
+
+void Coordinator::conclude(Halting& phase) {
+  const CheckpointId last = record_ ? record_->checkpoint : CheckpointId();
+  const auto is_archived = [&] {
+    return std::ranges::count(job_.archived, last.point(), &CheckpointId::point) > 0;
+  };
+  if (!phase.salvage && phase.outcome.stopped && !job_.archive.empty() && has_latest_record() &&
+      !last.is_start() && !is_archived()) {
+    std::set<Peer> machines;
+    for (const auto& [peer, follower] : followers_) machines.insert(peer);
+    phase.salvage.emplace(messenger_,
+                          ArchiveRequest{job_.archive, job_.tiles, last, archiving_.proven},
+                          std::move(machines));
+    phase.waited = 0;
+  }
+  if (phase.salvage) {
+    // If all machines are idle for so long, a message was lost.
+    if (!phase.salvage->is_over() && phase.waited < ticks::silence) return;
+    if (phase.salvage->is_whole()) job_.archived.push_back(last);
+  }
+  // A ceiling names only an iteration, so it would vouch for an earlier save within that.
+  if (last.interim > 0 && !is_archived() &&
+      (last.iteration == 0 || job_.archived_at(last.iteration)))
+    phase.outcome.ceiling.reset();
   announce(std::move(phase.outcome));
 }
 
@@ -107,6 +152,10 @@ bool Coordinator::confirms_stop(const Halting& phase) const {
 /// If too few have halted, the job has not finished or stopped. Any other end stands, since nothing
 /// is expected of its outputs.
 void Coordinator::tick(Halting& phase) {
+  if (phase.salvage) {
+    ++phase.waited;
+    return conclude(phase);
+  }
   if (!phase.unanswered.empty() && ++phase.waited < ticks::silence) return;
   if (phase.outcome.stopped && !confirms_stop(phase)) {
     // A job that is paused has waited for the others already.
@@ -121,7 +170,7 @@ void Coordinator::tick(Halting& phase) {
                            kUnconfirmedStop)) +
         " may still run; the same command resumes it";
   }
-  if (phase.outcome.status != ExitStatus::done) return announce(std::move(phase.outcome));
+  if (phase.outcome.status != ExitStatus::done) return conclude(phase);
   clients_.tell({Event::Kind::failed, iteration_, "a machine was lost as the job finished"});
   prepare_anew();
 }
@@ -153,7 +202,11 @@ bool Coordinator::has_last_word() const {
 }
 
 LastWord Coordinator::last_word() const {
-  return {std::get<Ending>(phase_).outcome, clients_.unlogged_lines()};
+  LastWord word{std::get<Ending>(phase_).outcome, clients_.unlogged_lines()};
+  std::string& message = word.outcome.message;
+  if (!last_caveat_.empty())
+    message += (message.empty() || message.ends_with('\n') ? "" : "\n") + last_caveat_;
+  return word;
 }
 
 void Coordinator::dismiss() {

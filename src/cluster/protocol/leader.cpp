@@ -233,6 +233,7 @@ bool Leader::awaits_last_save() const {
 
 void Leader::tick(std::int64_t reached, bool disks_work) {
   ++now_;
+  ++since_announcement_;
   // The first iteration ends the set-up, which is worth saving at once if it took long.
   if (reached_ == 0 && reached > 0 && !saved_ && since_save_ >= ticks::costly_set_up) hasten();
   time_iterations(reached);
@@ -244,8 +245,10 @@ void Leader::tick(std::int64_t reached, bool disks_work) {
   if (!stopping_for_) return;
   ++*stopping_for_;
   last_save_stuck_for_ = reached_ < gate_.next_save || disks_work ? 0 : last_save_stuck_for_ + 1;
-  if (committing_ || awaits_last_save()) return;
-  if (saved_ && !job_.archive.empty() && !last_commit_) return commit(*saved_);
+  // A commit that archives nothing and takes so long waits for a hung disk.
+  const bool is_stuck =
+      !job_.archive.empty() && !is_archiving_ && *stopping_for_ >= ticks::longest_last_save;
+  if ((committing_ && !is_stuck) || awaits_last_save()) return;
   stopped_ = true;
 }
 

@@ -13,7 +13,7 @@ void Coordinator::lead(Choice choice) {
   const std::int64_t from = choice.record.checkpoint.iteration;
   iteration_ = std::min(iteration_, from);
   had_caveat_ = !choice.caveat.empty();
-  if (had_caveat_) clients_.tell({Event::Kind::notice, 0, choice.caveat});
+  if (had_caveat_) clients_.tell({Event::Kind::notice, 0, last_caveat_ = choice.caveat});
   // If that one proves to be damaged, the consent covers it too.
   if (consent_.named) consent_.named = std::max(*consent_.named, from);
   const job::Point origin = choice.record.checkpoint.point();

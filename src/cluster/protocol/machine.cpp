@@ -52,7 +52,7 @@ void Machine::receive(const Peer& from, Message message) {
     coordinate(std::move(appoint->job), 0);
     return world_.messenger.send(from, Invitation{followed_});
   }
-  if (is<Heartbeat, Prepare, Halt, End>(message)) {
+  if (is<Heartbeat, Prepare, Halt, ArchiveRequest, End>(message)) {
     if (from == followed_.coordinator) return obey(std::move(message));
     if (is<Heartbeat>(message)) redirect(from);
     return;
@@ -118,6 +118,7 @@ void Machine::obey(Message message) {
       message, [&](const Heartbeat& heartbeat) { hear(heartbeat); },
       [&](const Prepare& request) { member_.prepare(followed_.coordinator, request); },
       [&](const Halt& halt) { member_.halt(halt); },
+      [&](const ArchiveRequest& request) { member_.salvage(followed_.coordinator, request); },
       [&](const End& end) {
         member_.leave();
         ended_ = end.outcome;

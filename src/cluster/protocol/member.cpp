@@ -39,18 +39,43 @@ void Member::halt(const Halt& halt) {
   world_.messenger.send(coordinator_, Halted{});
 }
 
+void Member::salvage(const Peer& coordinator, const ArchiveRequest& request) {
+  salvager_ = coordinator;
+  if (archive_silence_ >= archive_patience_) return answer_salvager({});
+  ++archive_calls_;
+  const auto then = [this, request, visit = visit_](const Disk::Written& written) {
+    if (--archive_calls_ == 0) archive_silence_ = 0;
+    ArchiveReply reply{.is_archived = !request.tiles.empty() && written.error.empty()};
+    for (const Holding& holding : written.holdings)
+      if (holding.checkpoint == request.checkpoint) reply.held.push_back(holding.tiles);
+    if (visit == visit_) answer_salvager(std::move(reply));
+  };
+  if (request.tiles.empty()) return world_.disk.write_hard_state(hard_state_, then);
+  JobTerms job;
+  job.archive = request.archive;
+  job.tiles = request.all_tiles;
+  world_.disk.archive(
+      job, request.checkpoint, request.tiles, request.kept, [this] { archive_silence_ = 0; }, then);
+}
+
+void Member::answer_salvager(ArchiveReply reply) {
+  if (!salvager_.empty()) world_.messenger.send(std::exchange(salvager_, {}), std::move(reply));
+}
+
 void Member::leave() {
   if (phase_ == Phase::seated) world_.crew.close();
   phase_ = Phase::outside;
   ++visit_;
   doubt_.reset();
   archiving_.reset();
+  salvager_ = {};
   pings_.clear();
 }
 
 HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
   world_.crew.note_reception(heartbeat.reception);
-  if (phase_ != Phase::seated) return {.room = holder_ ? std::nullopt : world_.crew.room()};
+  if (phase_ != Phase::seated)
+    return {.idle = salvager_.empty(), .room = holder_ ? std::nullopt : world_.crew.room()};
   if (heartbeat.has_crash) doubt_.reset();
   world_.crew.forget_lines(heartbeat.logged_lines);
   world_.crew.note_lines_out(heartbeat.printed_lines);
@@ -339,6 +364,7 @@ void Member::lost(const Peer& peer) {
 void Member::tick() {
   if (archive_calls_ > 0 && archive_silence_ < ticks::archive) ++archive_silence_;
   if (archiving_ && archive_silence_ >= archive_patience_) give_up_on_archive();
+  if (archive_silence_ >= archive_patience_) answer_salvager({});
   for (auto& [peer, age] : pings_) {
     if (++age >= ticks::probe) return send_fault(Fault::Kind::unreachable, {}, peer);
   }

@@ -32,6 +32,7 @@ class Member {
   void prepare(const Peer& coordinator, const Prepare& request);
   HeartbeatReply answer(const Heartbeat& heartbeat);
   void halt(const Halt& halt);
+  void salvage(const Peer& coordinator, const ArchiveRequest& request);
   /// Ends the epoch here. It cannot be taken up again.
   void leave();
   /// Its machine is about to be taken away, so it no longer waits long for a silent archive.
@@ -78,6 +79,7 @@ class Member {
   void write_record(const Record& record);
   void archive(const Commit& commit);
   void give_up_on_archive();
+  void answer_salvager(ArchiveReply reply);
   void end_archiving(std::string error);
   void prune(Epoch first);
   void expect_copies();
@@ -115,6 +117,7 @@ class Member {
   Pace pace_;
   std::optional<Epoch> pruned_from_;
   std::optional<CheckpointId> archiving_;  // The copy that the job waits for.
+  Peer salvager_;                          // Who waits for an `ArchiveReply`, if anybody does.
   int archive_calls_ = 0;                  // That have not come back, in any epoch.
   int archive_silence_ = 0;                // Since one of them got on.
   int archive_patience_ = ticks::archive;

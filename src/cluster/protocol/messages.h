@@ -315,6 +315,19 @@ struct Halt {
 struct Halted {
   TESSEL_NO_FIELDS
 };
+/// After a halt: copy these tiles of the checkpoint to the archive. With none, say which you hold.
+struct ArchiveRequest {
+  std::string archive;
+  int all_tiles = 0;
+  CheckpointId checkpoint, kept;  // The latter is as in `Commit`.
+  TileRun tiles;
+  TESSEL_FIELDS(archive, all_tiles, checkpoint, kept, tiles)
+};
+struct ArchiveReply {
+  std::vector<TileRun> held;
+  bool is_archived = false;
+  TESSEL_FIELDS(held, is_archived)
+};
 /// The job is over.
 struct End {
   Outcome outcome;
@@ -389,7 +402,8 @@ using Message =
     std::variant<FindCoordinator, Redirect, SubmitJob, Invitation, Join, Heartbeat, HeartbeatReply,
                  Ping, Prepare, Promise, Order, Locate, Report, Fault, PrintedLines, Finished, Halt,
                  Halted, End, Attach, Attached, Logged, RequestVote, Memory, Event, EndHeard, Stop,
-                 StatusRequest, Status, Underway, Leaving, RoundTrip, StoreRequest, StoreListing>;
+                 StatusRequest, Status, Underway, Leaving, RoundTrip, StoreRequest, StoreListing,
+                 ArchiveRequest, ArchiveReply>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

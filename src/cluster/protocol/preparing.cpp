@@ -112,13 +112,18 @@ int Coordinator::suspicion_of(const Follower& follower) const {
          stragglers_.suspicion_of(follower.profile.peer, now_);
 }
 
-void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {
-  if (stopping_since_ || phase.resting || !has_waited_enough(phase)) return;
+std::vector<Candidate> Coordinator::candidates_of(const Preparing& phase) const {
   std::vector<Candidate> candidates;
   for (const auto& [peer, promise] : phase.promises) {
     const Follower& follower = followers_.at(peer);
     candidates.push_back({&follower.profile, &promise, follower.unfit, suspicion_of(follower)});
   }
+  return candidates;
+}
+
+void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {
+  if (stopping_since_ || phase.resting || !has_waited_enough(phase)) return;
+  const std::vector<Candidate> candidates = candidates_of(phase);
   Circumstances now = circumstances();
   auto result = choose(job_, candidates, now);
   phase.ready = std::holds_alternative<Choice>(result) ||
