@@ -236,6 +236,7 @@ class Coordinator {
   void lead(Choice choice);
   void hear(Leading& phase, const Peer& peer, Message message);
   void tick(Leading& phase);
+  void warn_of_earlier_copies(const Choice& choice);
   void note_iteration(Leading& phase, std::int64_t reached);
   void note_progress(Leading& phase);
   void forget_failures(const Leader& leader);

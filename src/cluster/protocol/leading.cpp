@@ -14,6 +14,7 @@ void Coordinator::lead(Choice choice) {
   iteration_ = std::min(iteration_, from);
   had_caveat_ = !choice.caveat.empty();
   if (had_caveat_) clients_.tell({Event::Kind::notice, 0, last_caveat_ = choice.caveat});
+  if (last_caveat_.empty()) warn_of_earlier_copies(choice);
   // If that one proves to be damaged, the consent covers it too.
   if (consent_.named) consent_.named = std::max(*consent_.named, from);
   const job::Point origin = choice.record.checkpoint.point();
@@ -34,6 +35,24 @@ void Coordinator::lead(Choice choice) {
   phase_.emplace<Leading>(messenger_, clients_, job_, archiving_, pacer_, std::move(choice), now_)
       .muster = muster;
   heartbeat();
+}
+
+/// An earlier coordinator's warning may have reached no client, but the disks still show its cause.
+void Coordinator::warn_of_earlier_copies(const Choice& choice) {
+  std::map<TileRun, std::multiset<std::string>> domains;
+  for (const CopySource& source : choice.sources)
+    domains[source.tiles].insert(followers_.at(source.peer).profile.domain);
+  for (const auto& [tiles, names] : domains) {
+    const std::string& name = *names.begin();
+    const auto is_elsewhere = [&](const auto& one) { return one.second.profile.domain != name; };
+    if (name.empty() || names.size() < 2 || *names.rbegin() != name ||
+        std::ranges::none_of(followers_, is_elsewhere))
+      continue;
+    last_caveat_ = fmt::format(
+        "iteration {} was saved with both copies of some tiles in the failure domain {}",
+        choice.record.checkpoint.iteration, name);
+    return clients_.tell({Event::Kind::notice, 0, last_caveat_});
+  }
 }
 
 void Coordinator::hear(Leading& phase, const Peer& peer, Message message) {
