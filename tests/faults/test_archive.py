@@ -94,8 +94,15 @@ def test_a_damaged_checkpoint_that_was_given_up_costs_no_later_save(job):
     job.finish(goes_back=True)
 
 
-def test_a_stop_says_so_if_the_machines_do_not_share_the_archive(job, namespaces):
+def test_a_stop_archives_the_share_of_a_machine_that_does_not_see_the_archive(job, namespaces):
     namespaces.small_disk("m1", job.directory / "archive", 64)
+    saved = stop(job.start(spares=0, options=ARCHIVE, namespaces=namespaces))
+    assert "does not see" in job.client.wait(75).stderr and saved in archived(job)
+
+
+def test_a_stop_says_so_if_the_machines_do_not_share_the_archive(job, namespaces):
+    for name in "m0", "m1":
+        namespaces.small_disk(name, job.directory / "archive", 64)
     stop(job.start(spares=0, options=ARCHIVE, namespaces=namespaces))
     said = job.client.wait(75).stderr
     assert "does not see" in said and "keep these machines" in said
