@@ -111,7 +111,9 @@ void Executor::execute(const plan::Scalars& scalars) {
 }
 
 void Executor::execute(const plan::Jump& jump) {
-  if (!jump.unless || !worker_.frame.get<bool>(*jump.unless)) worker_.progress.next = jump.target;
+  if (jump.unless && worker_.frame.get<bool>(*jump.unless)) return;
+  worker_.progress.next = jump.target;
+  if (jump.leaves_iterations) worker_.products.search_vectors_again();
 }
 
 void Executor::execute(const plan::Call& call) {

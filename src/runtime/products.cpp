@@ -128,6 +128,11 @@ BoundProduct& Products::begin_feed(plan::ProductId id, const dense::Layout& layo
   return bound;
 }
 
+void Products::search_vectors_again() {
+  for (const plan::Product& product : worker_.plan.products)
+    if (product.inspected) worker_.frame.set(product.first_trip, std::int64_t{0});
+}
+
 /// Returns whether NaNs will be put into the result.
 bool Products::check_vector(const plan::Product& planned, sparse::NonFinite& non_finite) {
   const double kSmallMatrix = threshold<double>(1 << 20, 8);
@@ -136,8 +141,12 @@ bool Products::check_vector(const plan::Product& planned, sparse::NonFinite& non
   Instance& matrix = worker_.instances[planned.matrix];
   if (!matrix.is_sparse() || worker_.plan.arrays[matrix.declared_as].storage == Storage::sparse)
     return false;
+  Frame& frame = worker_.frame;
+  if (frame.get<std::int64_t>(planned.first_trip) == 0)
+    frame.set(planned.first_trip, progress.trips() + 1);
+  const bool is_first_trip = progress.trips() < frame.get<std::int64_t>(planned.first_trip);
   if (planned.repeats && worker_.team.tiles() > 1 && matrix.sparse->shape().size() > kSmallMatrix &&
-      progress.trips() > 0 && !progress.products_met_nan) {
+      !is_first_trip && !progress.products_met_nan) {
     if (non_finite.has_found_any())
       worker_.traps.note({.moment = progress.moment, .details = {.check = planned.meets_zeros}});
     worker_.traps.suspect();

@@ -36,8 +36,8 @@ struct BoundProduct {
 /// An operator is prepared once for each version of its array. Unless that is declared `sparse`, a
 /// NaN or an infinity in the vector must spread through the zeros that it does not store. Finding
 /// out costs an all-reduce, which a large product in a loop cannot afford on every trip. So there
-/// it is done only in the job's first iteration and once any has been found; one that first appears
-/// later stops the job with an error.
+/// it is done only in the product's first iteration and once any has been found; one that first
+/// appears later stops the job with an error.
 class Products {
  public:
   explicit Products(Worker& worker);
@@ -54,6 +54,8 @@ class Products {
 
   /// For when layouts have changed. No product may be under way.
   void forget_all();
+  /// For when a loop or a member has ended: the next run of each product counts as its first.
+  void search_vectors_again();
 
   /// Before a sweep that has such an action. Its tiles must be those of `layout`.
   BoundProduct& begin_feed(plan::ProductId id, const dense::Layout& layout, sparse::Last last);

@@ -215,6 +215,7 @@ void MemberJob::begin_member(const Task& task) {
   const plan::Boundary& boundary = worker.plan.boundary;
   const std::int64_t member = contribution_.report.batch.end;
   worker.progress = Progress(setting_.job);
+  worker.products.search_vectors_again();
   worker.frame.set(boundary.index, kernel::range_index(terms_->range, member));
   for (std::size_t i = 0; const Bytes& value : terms_->values) {
     const plan::Boundary::Value& place = boundary.values[i++];
