@@ -102,6 +102,6 @@ class Namespaces:
 
     def small_disk(self, name, directory, megabytes):
         """Mounts one for this machine alone, and returns the path by which the test reaches it."""
-        directory.mkdir(parents=True)
+        directory.mkdir(parents=True, exist_ok=True)
         self._run(self.machine(name), f"mount -t tmpfs -o size={megabytes}m none {directory}")
         return Path(f"/proc/{self.machines[name]}/root{directory}")
