@@ -89,8 +89,7 @@ class Exporter {
   }
 
   void read_if_input(Instance* instance) {
-    if (const auto input = inputs_.extract(instance))
-      read_input(worker_, *instance, input.mapped());
+    if (const auto input = inputs_.extract(instance)) input.mapped().load();
   }
 
   void catch_up() {

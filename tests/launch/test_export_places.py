@@ -28,3 +28,27 @@ def test_an_archive_that_was_given_up_is_passed_over(held):
     expected = export(held.tessel, "u")
     shutil.copytree(held.directory / "away", held.directory / "archive", dirs_exist_ok=True)
     np.testing.assert_equal(export(held.tessel, "u"), expected)
+
+
+def test_a_variable_needs_no_input_that_only_another_does(tessel):
+    np.save(tessel.directory / "b.npy", np.ones(100))
+    program = tessel.write("""input b: [0..100] f64
+        var u, v: [0..100] f64
+        iterate k in 0..120 { u = u + b; v = 0.5 * v + 1 }
+        assert sum(u) < 0
+        output u, v""")
+    tessel("run", program, *SIMULATED, "-n", 2, "--job", "job", status=1)
+    expected = export(tessel, "v")
+    (tessel.directory / "b.npy").unlink()
+    np.testing.assert_equal(export(tessel, "v"), expected)
+
+
+def test_copies_of_two_scratch_disks_are_read_where_they_now_lie(tessel):
+    program = tessel.write("""var c: [0..2000000] f64
+        [i in 0..2000000] c = random(1, i)
+        iterate k in 0..90 { c[k] = c[k + 1] }
+        assert sum(c) < 0""")
+    tessel("run", program, *SIMULATED, "-n", 2, "--job", "job", "--scratch", "there/a", "--scratch", "there/b", status=1)
+    expected = export(tessel, "c")
+    (tessel.directory / "there").rename(tessel.directory / "here")
+    np.testing.assert_equal(export(tessel, "c", "--scratch", "here/a", "--scratch", "here/b"), expected)

@@ -26,6 +26,7 @@ struct FetchRequest {
 
 struct FreezeRequest {
   CheckpointId checkpoint;
+  OptionalParts optional = OptionalParts::dropped;
   std::uint64_t own_hash = 0;
 };
 
@@ -233,16 +234,17 @@ void serve(const FileDescriptor& socket, CopyReader& copy) {
 }
 
 std::unique_ptr<CopyReader> fetch_frozen(const DockAddress& dock, const CopyName& copy,
-                                         const CheckpointId& checkpoint) {
+                                         const CheckpointId& checkpoint, OptionalParts optional) {
   FileDescriptor socket = make_socket();
   set_timeout(socket, SO_RCVTIMEO, 120);
   call(socket, dock, Purpose::fetch_frozen, copy);
-  send_header(socket, FreezeRequest{checkpoint});
+  send_header(socket, FreezeRequest{checkpoint, optional});
   return std::make_unique<RemoteReader>(std::move(socket));
 }
 
 void serve_frozen(const FileDescriptor& socket, CopyReader& copy) try {
-  if (const auto frozen = freeze(copy, receive_header<FreezeRequest>(socket).checkpoint))
+  const auto request = receive_header<FreezeRequest>(socket);
+  if (const auto frozen = freeze(copy, request.checkpoint, request.optional))
     serve(socket, *frozen);
 } catch (const std::bad_alloc&) {
   throw WorldError("there is no memory for a frozen copy");

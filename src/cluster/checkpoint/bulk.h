@@ -15,7 +15,7 @@
 #include <chrono>
 
 #include "base/errors.h"
-#include "cluster/checkpoint/copy.h"
+#include "cluster/checkpoint/frozen_copy.h"
 #include "cluster/checkpoint/receive_window.h"
 
 namespace tessel::checkpoint::bulk {
@@ -81,7 +81,7 @@ std::unique_ptr<CopyReader> fetch_from(const DockAddress& dock, const CopyName& 
 /// The same for one checkpoint, which the dock first freezes (frozen_copy.h). That takes about as
 /// long as a save, and the caller may then be as slow as it likes.
 std::unique_ptr<CopyReader> fetch_frozen(const DockAddress& dock, const CopyName& copy,
-                                         const CheckpointId& checkpoint);
+                                         const CheckpointId& checkpoint, OptionalParts optional);
 void serve_frozen(const FileDescriptor& socket, CopyReader& copy);
 
 }  // namespace tessel::checkpoint::bulk

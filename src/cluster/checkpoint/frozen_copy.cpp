@@ -28,10 +28,17 @@ class FrozenCopy final : public CopyReader {
 
 }  // namespace
 
-std::unique_ptr<CopyReader> freeze(CopyReader& copy, const CheckpointId& checkpoint) {
+std::unique_ptr<CopyReader> freeze(CopyReader& copy, const CheckpointId& checkpoint,
+                                   OptionalParts optional) {
   std::optional<Manifest> manifest = copy.manifest(checkpoint);
   if (!manifest) return nullptr;
-  std::erase_if(manifest->parts, std::mem_fn(&Part::is_optional));
+  std::vector<std::byte> buffer;
+  std::erase_if(manifest->parts, [&](const Part& part) {
+    if (!part.is_optional()) return false;
+    if (optional == OptionalParts::dropped) return true;
+    buffer.resize(part.bytes);
+    return !copy.read_part(part, buffer);
+  });
   const std::vector<Part> sources = manifest->parts;
   std::uint64_t end = Superblock::kEnd;
   for (Part& part : manifest->parts) part.offset = std::exchange(end, end + part.bytes);

@@ -13,6 +13,7 @@
 #include "cluster/checkpoint/frozen_copy.h"
 #include "cluster/checkpoint/piece_decoder.h"
 #include "cluster/checkpoint/store.h"
+#include "cluster/checkpoint/stripes.h"
 #include "cluster/node/mesh.h"
 
 namespace tessel::launch {
@@ -21,23 +22,56 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 using checkpoint::CheckpointId;
+using checkpoint::OptionalParts;
 using checkpoint::TileRun;
 using protocol::Peer;
+
+/// Completes a copy's `files` to `disks` with those of the `candidates`, in order, that pass its
+/// checksums.
+std::unique_ptr<checkpoint::CopyReader> freeze_with_some(std::vector<fs::path> files,
+                                                         std::size_t disks,
+                                                         std::span<const fs::path> candidates,
+                                                         const CheckpointId& id,
+                                                         OptionalParts optional) {
+  if (files.size() == disks)
+    return checkpoint::freeze(*checkpoint::read_stripes(files), id, optional);
+  files.emplace_back();
+  for (std::size_t i = 0; i < candidates.size(); ++i) {
+    files.back() = candidates[i];
+    if (auto frozen = freeze_with_some(files, disks, candidates.subspan(i + 1), id, optional))
+      return frozen;
+  }
+  return nullptr;
+}
 
 /// A store or an archived checkpoint: in a folder that this machine sees, or else behind a dock.
 struct Source {
   protocol::StoreListing listing;
   fs::path folder;
   bool is_archive = false;
+  /// The job's stores here, which may hold further stripes of its copies.
+  std::shared_ptr<const std::vector<fs::path>> other_disks;
 
   std::string name() const { return folder.empty() ? listing.dock.address : folder.string(); }
 
   /// Null if it is damaged, overwritten or out of reach.
-  std::unique_ptr<checkpoint::CopyReader> freeze(const CheckpointId& id, TileRun tiles) const try {
+  std::unique_ptr<checkpoint::CopyReader> freeze(const CheckpointId& id, TileRun tiles,
+                                                 OptionalParts optional) const try {
     const checkpoint::CopyName copy{id.epoch, tiles};
-    const auto reader = folder.empty() ? checkpoint::bulk::fetch_frozen(listing.dock, copy, id)
-                                       : checkpoint::read_copy(folder / copy.file_name());
-    return checkpoint::freeze(*reader, id);
+    if (folder.empty())
+      return checkpoint::freeze(*checkpoint::bulk::fetch_frozen(listing.dock, copy, id, optional),
+                                id, optional);
+    const std::vector<fs::path> linked = checkpoint::files_of_copy(folder / copy.file_name());
+    if (auto frozen = checkpoint::freeze(*checkpoint::read_stripes(linked), id, optional);
+        frozen || linked.size() == 1 || !other_disks)
+      return frozen;
+    // The disks may have been copied here, while the links lead to where they were.
+    std::vector<fs::path> namesakes;
+    for (const fs::path& disk : *other_disks)
+      if (const fs::path file = disk / copy.file_name();
+          status_if_present(file) && checkpoint::files_of_copy(file).size() == 1)
+        namesakes.push_back(file);
+    return freeze_with_some({linked[0]}, linked.size(), namesakes, id, optional);
   } catch (const WorldError&) {
     return nullptr;
   }
@@ -132,6 +166,11 @@ std::vector<Source> sources_here(const CopySearch& search, const std::string& jo
     for (std::error_code error; const auto& machine : fs::directory_iterator(scratch, error))
       add_store(sources, checkpoint::Store::directory_of(machine, job));
   }
+  std::vector<fs::path> stores;
+  for (const Source& source : sources)
+    if (std::ranges::count(stores, source.folder) == 0) stores.push_back(source.folder);
+  const auto shared = std::make_shared<const std::vector<fs::path>>(std::move(stores));
+  for (Source& source : sources) source.other_disks = shared;
   for (const fs::path& folder : search.archives) {
     const checkpoint::Archive archive(checkpoint::Store::directory_of(folder, job), search.tiles);
     for (const CheckpointId& id : archive.whole()) {
@@ -176,7 +215,7 @@ std::optional<Choice> choose(const std::vector<Source>& sources, const protocol:
   for (const auto& [id, by_run] : holders) {
     const auto runs = by_run | std::views::keys;
     if (checkpoint::first_gap({runs.begin(), runs.end()}, tiles) ||
-        (best && best->checkpoint.iteration > id.iteration))
+        (best && best->checkpoint.point() > id.point()))
       continue;
     best = {id};
     std::map<const Source*, int> frozen;  // So many shares take a node's memory.
@@ -190,10 +229,11 @@ std::optional<Choice> choose(const std::vector<Source>& sources, const protocol:
 }
 
 /// All at once, since a running job keeps a checkpoint only until the next but one.
-std::optional<SavedCopies> read(const Choice& choice, Failures& failures) {
+std::optional<SavedCopies> read(const Choice& choice, OptionalParts optional, Failures& failures) {
   std::map<TileRun, std::future<std::unique_ptr<checkpoint::CopyReader>>> reading;
   for (const auto& [run, source] : choice.shares)
-    reading[run] = std::async(std::launch::async, &Source::freeze, source, choice.checkpoint, run);
+    reading[run] =
+        std::async(std::launch::async, &Source::freeze, source, choice.checkpoint, run, optional);
   SavedCopies saved{choice.checkpoint};
   for (auto& [run, result] : reading) {
     if (auto copy = result.get())
@@ -204,10 +244,19 @@ std::optional<SavedCopies> read(const Choice& choice, Failures& failures) {
   return saved.copies.size() == reading.size() ? std::optional(saved) : std::nullopt;
 }
 
+/// The copies of inputs may be most of a checkpoint, so they are read only if a file has gone.
+OptionalParts parts_wanted(const Ledger& ledger) {
+  for (const auto& [name, input] : ledger.inputs().read())
+    if (std::error_code ignored;
+        input.kind != job::Input::Kind::library && !fs::exists(input.path, ignored))
+      return OptionalParts::kept_if_intact;
+  return OptionalParts::dropped;
+}
+
 /// It goes by one machine's share.
 void require_at_most(std::uint64_t most_bytes, const Choice& choice) {
   const auto& [run, source] = *choice.shares.begin();
-  const auto copy = source->freeze(choice.checkpoint, run);
+  const auto copy = source->freeze(choice.checkpoint, run, OptionalParts::dropped);
   if (!copy) return;
   const checkpoint::Manifest manifest = copy->manifest(choice.checkpoint).value();
   std::uint64_t bytes = 0;
@@ -269,7 +318,7 @@ SavedCopies read_last_save(const Ledger& ledger, const CopySearch& search) {
     const bool is_final = saved == seen_in_vain;
     if (choice && (choice->checkpoint.iteration >= wanted || (is_final && search.accepts_older))) {
       if (search.most_bytes) require_at_most(*search.most_bytes, *choice);
-      if (auto copies = read(*choice, failures)) return std::move(*copies);
+      if (auto copies = read(*choice, parts_wanted(ledger), failures)) return std::move(*copies);
     } else if (is_final) {
       refuse(ledger, saved, choice);
     } else {
