@@ -65,6 +65,22 @@ def test_a_failure_repeats_at_most_fifty_trips_of_a_member_and_fifty_members(tes
     assert trips <= 50 and members <= 50 + processes  # Each process may have been ending one.
 
 
+def test_a_members_history_that_was_saved_in_pieces_comes_back_whole(tessel):
+    program = write(tessel, """
+        var total: [0..4000] int
+        each s in 0..2 {
+          var history: [0..500, 0..4000] int
+          iterate k in 0..500 {
+            [i in 0..4000] history[k, i] = random_int(s, (k, i), 2^40)
+            assert (if s == 1 and k == 300 then strike(-1) else 0) == 0
+          }
+          [i in 0..4000] total += sum[k in 0..500](history[k, i])
+        }
+        print sum(total)""")
+    assert tessel("run", program, "-n", 2, *SAVED, env={"STRIKE": "1"}).stdout == tessel("run", program, "-n", 1).stdout
+    assert len(events_in(tessel.directory / "events", "resumed")) == 1
+
+
 SLOW_AFTER_QUICK = """
     each s in 0..2 {
       var count = if s == 1 then await_visit(2999) else nap(6000)
@@ -105,3 +121,14 @@ def test_the_period_of_saves_holds_in_a_loop_of_slow_extern_calls(tessel, slow_p
     hold.unlink()
     assert job.wait().stdout == "900\n"
     assert visits(tessel)[1000] == 2  # Once by each process.
+
+
+@pytest.mark.parametrize("slow_pass, options", [(0, SAVED), (1, SAVED), (1, ["--job", "job"])], ids=["first", "second", "one machine"])
+def test_a_stop_keeps_such_a_loops_trips(tessel, slow_pass, options):
+    hold, command = tessel.write("", "hold"), ["run", write(tessel, SLOW_EXTERN.replace("PASS", str(slow_pass))), "-n", 2, *options]
+    job = tessel.start(*command)
+    wait_until(lambda: visits(tessel)[1001], "some trips")
+    tessel("stop", "job")
+    job.wait(status=75)
+    hold.unlink()
+    assert tessel(*command).stdout == "900\n" and visits(tessel)[1000] == 2

@@ -18,17 +18,15 @@ using namespace std::chrono_literals;
 constexpr auto kLongestBatch = 50ms;
 constexpr std::size_t kLargestBatchBytes = 8 << 20;
 
-/// Of one tile. Only the first has events.
-struct State {
-  std::vector<Event> events;
-  std::vector<std::string> rows;  // By outer array.
-  std::map<std::uint64_t, std::string> pieces;
-  TESSEL_FIELDS(events, rows, pieces)
-};
+/// The pieces of a tile's state that no snapshot has: the events, which only the first tile holds,
+/// and then the row of each outer array.
+constexpr std::uint64_t kEventsKey = std::uint64_t{1} << 63, kFirstRowKey = kEventsKey + 1;
 
-job::SavedImage image_of(TileId tile, const State& state) {
+job::SavedImage image_of(TileId tile, const TileState& state) {
   job::SavedImage image{tile};
-  for (const auto& [key, bytes] : state.pieces) {
+  for (const auto& [key, piece] : state) {
+    if (key >= kEventsKey) break;
+    const std::string& bytes = *piece.bytes;
     const auto open = [all = bytes_of(bytes)] {
       return [rest = all](std::span<std::byte> into) mutable {
         std::copy_n(rest.begin(), into.size(), into.begin());
@@ -38,6 +36,15 @@ job::SavedImage image_of(TileId tile, const State& state) {
     image.pieces.push_back({.key = key, .bytes = bytes.size(), .open = open});
   }
   return image;
+}
+
+std::string bytes_in(const job::Snapshot::Piece& piece) {
+  std::string bytes;
+  bytes.reserve(piece.bytes);
+  piece.write_to([&](std::span<const std::byte> run) {
+    bytes.append(reinterpret_cast<const char*>(run.data()), run.size());
+  });
+  return bytes;
 }
 
 Dispatch dispatch_of(const Parcels& parcels) {
@@ -92,6 +99,7 @@ MemberJob::Setting MemberJob::setting_for(const Worker& outer, std::uint32_t bod
           outer.host.takes_snapshots(),
           outer.host.lists_inputs(),
           outer.host.machine(),
+          outer.team.endpoint().seats(),
           may_read_files(plan) ? outer.host.lender() : nullptr};
 }
 
@@ -129,6 +137,7 @@ void MemberJob::run(const Task& task) {
       engine_->files.begin_member(done.end);
       pauses_.begin_member();
       limit_ = 0;
+      last_copy_.reset();
       engine_->executor.run(engine_->meter);
       if (!end_member() || done.end == task.batch.end) break;
     }
@@ -137,6 +146,7 @@ void MemberJob::run(const Task& task) {
   } catch (const UserError& error) {
     fail(error);
   }
+  last_copy_.reset();
   has_given_back_ = done.end < task.batch.end;
   hand_over(/*ends_task=*/true);
 }
@@ -192,20 +202,19 @@ std::vector<Rows> MemberJob::fetch_rows(std::int64_t member) {
 }
 
 void MemberJob::resume(const Task& task) {
-  std::map<int, State> states;
   std::vector<job::SavedImage> images;
-  for (const auto& [tile, bytes] : *task.state) {
-    states[tile] = encoding::decode<State>(bytes).value();
-    images.push_back(image_of(TileId(tile), states[tile]));
+  for (const auto& [tile, state] : *task.state) {
+    images.push_back(image_of(TileId(tile), state));
+    if (tile == 0)
+      events_ = encoding::decode<std::vector<Event>>(*state.at(kEventsKey).bytes).value();
   }
-  events_ = std::move(states.begin()->second.events);
   const files::Relocation moved = runtime::restore(engine_->worker, images);
   relocate(events_, moved);
   bind_arrays();
   const std::vector<Rows> fetched = fetch_rows(task.batch.first);
   for (std::size_t i = 0; i < arrays_.size(); ++i) {
-    TileStates rows;
-    for (auto& [tile, state] : states) rows[tile] = std::move(state.rows[i]);
+    std::map<int, std::string_view> rows;
+    for (const auto& [tile, state] : *task.state) rows[tile] = *state.at(kFirstRowKey + i).bytes;
     arrays_[i].resume_member(task.batch.first, fetched.empty() ? task.rows : fetched, rows);
   }
 }
@@ -293,9 +302,8 @@ std::optional<job::Point> MemberJob::last_saved() const {
 
 void MemberJob::pause(job::Point point, const job::Snapshot& state, Urgency urgency) {
   pauses_.set_bytes(bytes_of_state(state));
-  Paused paused{contribution_.report.batch.end, point,
-                std::make_shared<const TileStates>(encode_state(state)),
-                urgency == Urgency::wants_save};
+  last_copy_ = std::make_shared<const TileStates>(copy_state(state));
+  Paused paused{contribution_.report.batch.end, point, last_copy_, urgency == Urgency::wants_save};
   for (const Event& event : events_)
     if (const auto* input = std::get_if<job::Input>(&event)) paused.inputs.push_back(*input);
   if (contribution_.report.batch.size() > 0) hand_over(/*ends_task=*/false);
@@ -314,20 +322,22 @@ std::size_t MemberJob::bytes_of_state(const job::Snapshot& snapshot) const {
   return bytes;
 }
 
-TileStates MemberJob::encode_state(const job::Snapshot& snapshot) {
+TileStates MemberJob::copy_state(const job::Snapshot& snapshot) const {
   TileStates states;
   for (const job::Snapshot::Image& image : snapshot.images) {
-    State state;
-    if (image.tile == 0) state.events = events_;
-    for (const job::Snapshot::Piece& piece : image.pieces) {
-      std::string& bytes = state.pieces[piece.key];
-      bytes.reserve(piece.bytes);
-      piece.write_to([&](std::span<const std::byte> run) {
-        bytes.append(reinterpret_cast<const char*>(run.data()), run.size());
-      });
-    }
-    for (const OuterArray& array : arrays_) state.rows.push_back(array.saved_row(image.tile));
-    states[image.tile] = encoding::encode(state);
+    TileState& state = states[image.tile];
+    const TileState last = last_copy_ ? last_copy_->at(image.tile) : TileState();
+    const auto add = [&](std::uint64_t key, std::uint64_t version, const auto& copy) {
+      const auto known = last.find(key);
+      state[key] = known != last.end() && known->second.version == version
+                       ? known->second
+                       : StatePiece{std::make_shared<std::string>(copy()), version};
+    };
+    for (const job::Snapshot::Piece& piece : image.pieces)
+      add(piece.key, piece.version, [&] { return bytes_in(piece); });
+    if (image.tile == 0) add(kEventsKey, events_.size(), [&] { return encoding::encode(events_); });
+    for (std::uint64_t key = kFirstRowKey; const OuterArray& array : arrays_)
+      add(key++, array.version(), [&] { return array.saved_row(image.tile); });
   }
   return states;
 }

@@ -43,6 +43,7 @@ class MemberJob final : job::Host {
     TileId own_tile;  // The first of the worker whose members these are.
     bool saves = false, takes_snapshots = false, lists_inputs = false;
     std::string machine;
+    int workers_on_machine = 1;
     const files::Lender* lender = nullptr;  // The worker's, which it uses while its members run.
   };
   struct Handlers {
@@ -83,7 +84,7 @@ class MemberJob final : job::Host {
   enum class Urgency { can_wait, wants_save };
   void pause(job::Point point, const job::Snapshot& state, Urgency urgency);
   std::size_t bytes_of_state(const job::Snapshot& snapshot) const;
-  TileStates encode_state(const job::Snapshot& snapshot);
+  TileStates copy_state(const job::Snapshot& snapshot) const;
 
   std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
   void read_input(const job::Input& input) override;
@@ -119,7 +120,9 @@ class MemberJob final : job::Host {
   bool may_be_refused_ = false;
   Clock::time_point began_;  // The contribution's first member.
   std::vector<Event> events_;
-  PauseTimer pauses_{team_, std::chrono::seconds(setting_.job.first_period_s)};
+  PauseTimer pauses_{team_, std::chrono::seconds(setting_.job.first_period_s),
+                     setting_.saves ? std::nullopt : std::optional(setting_.workers_on_machine)};
+  std::shared_ptr<const TileStates> last_copy_;  // Of the member that is running.
   std::int64_t limit_ = 0;  // The member may pass this iteration only if more has been saved.
 };
 

@@ -150,7 +150,7 @@ std::string OuterArray::saved_row(TileId tile) const {
 }
 
 void OuterArray::resume_member(std::int64_t member, std::span<const Rows> rows,
-                               const TileStates& saved_rows) {
+                               const std::map<int, std::string_view>& saved_rows) {
   row_ = part_for(member);
   if (array_.is_sparse() || instance().is_sparse()) return;  // The snapshot has had it.
   begin_member(member, rows);

@@ -29,9 +29,11 @@ class OuterArray {
   void end_member(Contribution& contribution, TileId own_tile);
 
   /// A snapshot of the members' worker leaves out a dense row, so these save it and put it back.
+  std::uint64_t version() const { return instance().version(); }
   std::string saved_row(TileId tile) const;
   std::size_t saved_bytes(TileId tile) const;
-  void resume_member(std::int64_t member, std::span<const Rows> rows, const TileStates& saved_rows);
+  void resume_member(std::int64_t member, std::span<const Rows> rows,
+                     const std::map<int, std::string_view>& saved_rows);
 
  private:
   /// Where one of this worker's tiles meets one of the outer array's.

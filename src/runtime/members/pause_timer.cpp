@@ -2,6 +2,7 @@
 
 #include "base/thresholds.h"
 #include "comm/collectives/setup.h"
+#include "runtime/memory_limit.h"
 
 namespace tessel::runtime::members {
 namespace {
@@ -43,7 +44,13 @@ std::int64_t PauseTimer::iterations_to_wait(std::int64_t iteration) {
   const Clock::duration left =
       kShortestPeriod +
       std::min<Clock::duration>(kPeriodPerByte * std::int64_t(bytes_), save_period_ / 2) - past;
-  if (left <= 0s || has_low_thresholds()) return 0;
+  if (left <= 0s || has_low_thresholds()) {
+    const bool fits = !workers_on_machine_ || bytes_ <= std::max(most_copied_, kMostKeptBytes) ||
+                      has_memory_to_spare(std::int64_t(bytes_), *workers_on_machine_);
+    if (fits) return 0;
+    last_time_ = now;
+    return 1;
+  }
   if (iteration == last_iteration_) return 1;
   const Clock::duration each = past / (iteration - last_iteration_) + 1ns;
   return std::min(left / each + 1, kMostIterationsBetweenConferences);
@@ -51,6 +58,7 @@ std::int64_t PauseTimer::iterations_to_wait(std::int64_t iteration) {
 
 void PauseTimer::note_pause(const Paused& paused) {
   last_time_ = Clock::now();
+  most_copied_ = std::max(most_copied_, bytes_);
   last_iteration_ = paused.point.iteration;
   if (team_.size() > 1) copies_.push_back(paused.state);
 }

@@ -10,8 +10,10 @@ namespace tessel::runtime::members {
 /// due by their count. Such copies keep the saves of slow members fresh.
 class PauseTimer {
  public:
-  PauseTimer(collectives::Team& team, std::chrono::seconds save_period)
-      : team_(team), save_period_(save_period) {}
+  /// With `workers_on_machine`, a state is copied only if they all have the memory to spare.
+  PauseTimer(collectives::Team& team, std::chrono::seconds save_period,
+             std::optional<int> workers_on_machine)
+      : team_(team), save_period_(save_period), workers_on_machine_(workers_on_machine) {}
 
   void begin_member();
   /// Collective, and the same on all the team's workers. They confer only now and then.
@@ -29,6 +31,8 @@ class PauseTimer {
 
   collectives::Team& team_;
   Clock::duration save_period_;
+  std::optional<int> workers_on_machine_;
+  std::size_t most_copied_ = 0;  // The process has had room for so many bytes.
   Clock::time_point last_time_;  // Of a pause, or else of the member's start.
   std::int64_t last_iteration_ = 0, next_conference_ = 0;
   std::size_t bytes_ = 0;

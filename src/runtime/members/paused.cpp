@@ -12,8 +12,8 @@ struct Part {
   std::int64_t member = 0;
   job::Point point;
   int tile = 0;
-  std::string state;
-  TESSEL_FIELDS(member, point, tile, state)
+  std::map<std::uint64_t, std::string> pieces;
+  TESSEL_FIELDS(member, point, tile, pieces)
 };
 
 /// Each member goes to the team that has its first tile. So nothing moves if the workers are as
@@ -37,7 +37,9 @@ std::vector<Paused> receive_parts(transport::Endpoint& endpoint, transport::Tag 
     const transport::Buffer bytes = endpoint.try_receive(endpoint.any_sender(tag).value(), tag);
     std::optional<Part> part = encoding::decode<Part>(text_of(bytes.bytes()));
     if (!part) throw WorldError("the state of a member of an `each` is garbled");
-    states[{part->member, part->point}][part->tile] = std::move(part->state);
+    TileState& state = states[{part->member, part->point}][part->tile];
+    for (auto& [key, piece] : part->pieces)
+      state[key] = {std::make_shared<std::string>(std::move(piece))};
   }
   std::vector<Paused> paused;
   paused.reserve(states.size());
@@ -48,7 +50,7 @@ std::vector<Paused> receive_parts(transport::Endpoint& endpoint, transport::Tag 
 
 }  // namespace
 
-std::uint64_t Paused::new_version() {
+std::uint64_t new_serial() {
   static std::atomic<std::uint64_t> latest = 0;
   return ++latest;
 }
@@ -62,9 +64,12 @@ std::vector<Dealer::Deal> move_to_teams(collectives::Team& all, Teams teams,
     const auto deal =
         std::ranges::find(deals, Batch{one.member, one.member + 1}, &Dealer::Deal::batch);
     TESSEL_CHECK(deal != deals.end(), "a checkpoint has only part of a member");
-    for (const auto& [tile, bytes] : *one.state)
+    for (const auto& [tile, state] : *one.state) {
+      Part part{one.member, one.point, tile};
+      for (const auto& [key, piece] : state) part.pieces[key] = *piece.bytes;
       endpoint.send(Rank(teams.leader_of(deal->team) + teams.ownership().owner_of(TileId(tile))),
-                    tag, bytes_of(encoding::encode(Part{one.member, one.point, tile, bytes})));
+                    tag, bytes_of(encoding::encode(part)));
+    }
   }
   if (teams.is_left_over(all.rank())) return deals;
 

@@ -6,8 +6,9 @@
 namespace tessel::runtime::members {
 namespace {
 
-/// A key is kFirstKey, plus kKinds times a member's number, plus its kind. No array's gets so far.
-enum Kind : std::uint64_t { kPosition, kReport, kParcel, kPaused, kKinds };
+/// A key is kFirstKey, plus kKinds times a member's number, plus its kind. A piece of a
+/// member's state has its serial in place of that number. No array's key gets so far.
+enum Kind : std::uint64_t { kPosition, kReport, kParcel, kPaused, kStatePiece, kKinds };
 constexpr std::uint64_t kFirstKey = std::uint64_t{1} << 59;
 
 using Runs = std::vector<std::span<const std::byte>>;
@@ -43,12 +44,36 @@ std::span<const std::byte> plain(const Value& value) {
   return std::as_bytes(std::span(&value, 1));
 }
 
-/// The runs are its point, its first tile here, and the states of that and the next ones.
-Paused paused_from(std::int64_t member, std::vector<std::string> runs) {
+/// What a `kPaused` piece holds.
+struct Contents {
+  job::Point point;
+  std::map<int, std::map<std::uint64_t, std::uint64_t>> serials;  // By tile and key.
+  TESSEL_FIELDS(point, serials)
+};
+
+void add_paused(job::Snapshot::Image& image, const Paused& paused) {
+  Contents contents{paused.point};
+  for (const auto& [tile, state] : *paused.state) {
+    for (const auto& [key, piece] : state) {
+      contents.serials[tile][key] = piece.serial;
+      image.pieces.push_back(piece_of(kStatePiece, std::int64_t(piece.serial), 0,
+                                      {bytes_of(*piece.bytes)}, piece.bytes));
+    }
+  }
+  const auto bytes = std::make_shared<std::string>(encoding::encode(contents));
+  image.pieces.push_back(
+      piece_of(kPaused, paused.member, std::int64_t(paused.serial), {bytes_of(*bytes)}, bytes));
+}
+
+Paused paused_from(std::int64_t member, const Contents& contents, const job::SavedImage& image) {
+  std::map<std::uint64_t, const job::SavedImage::Piece*> by_key;
+  for (const job::SavedImage::Piece& piece : image.pieces) by_key[piece.key] = &piece;
   auto state = std::make_shared<TileStates>();
-  int tile = from_bytes<int>(bytes_of(runs.at(1)).data());
-  for (std::string& bytes : std::span(runs).subspan(2)) (*state)[tile++] = std::move(bytes);
-  return {member, from_bytes<job::Point>(bytes_of(runs[0]).data()), std::move(state)};
+  for (const auto& [tile, serials] : contents.serials)
+    for (const auto& [key, serial] : serials)
+      (*state)[tile][key] = {std::make_shared<std::string>(
+          std::move(runs_of(*by_key.at(kFirstKey + kKinds * serial + kStatePiece)).at(0)))};
+  return {member, contents.point, std::move(state)};
 }
 
 /// What tile 0 holds for all.
@@ -84,14 +109,10 @@ void add_loop(job::Snapshot& snapshot, const Worker& worker, const Loop& loop) {
       pieces_of(tile).push_back(piece_of(kParcel, first, run, std::move(runs)));
     }
   }
-  for (const auto& [member, latest] : loop.paused()) {
-    const auto paused = std::make_shared<Paused>(latest);  // A later one may come during the save.
+  for (const auto& [member, paused] : loop.paused()) {
+    add_paused(snapshot.images.front(), paused);
     if (!worker.host.saves())
-      for (const job::Input& input : paused->inputs) worker.host.read_input(input);
-    Runs runs{plain(paused->point), plain(paused->state->begin()->first)};
-    for (const auto& [tile, bytes] : *paused->state) runs.push_back(bytes_of(bytes));
-    snapshot.images.front().pieces.push_back(
-        piece_of(kPaused, member, std::int64_t(paused->version), std::move(runs), paused));
+      for (const job::Input& input : paused.inputs) worker.host.read_input(input);
   }
 }
 
@@ -102,7 +123,8 @@ Loop::State restore_loop(Worker& worker, std::span<const job::SavedImage> images
     for (const job::SavedImage::Piece& piece : image.pieces) {
       if (piece.key / kFirstKey != 1) continue;
       const auto member = std::int64_t((piece.key - kFirstKey) / kKinds);
-      const std::uint64_t kind = piece.key % kKinds;
+      const std::uint64_t kind = (piece.key - kFirstKey) % kKinds;
+      if (kind == kStatePiece) continue;
       std::vector<std::string> runs = runs_of(piece);
       if (kind == kPosition)
         common.position = runs.at(0);
@@ -113,7 +135,8 @@ Loop::State restore_loop(Worker& worker, std::span<const job::SavedImage> images
             std::move(runs.at(0)),
             {std::move_iterator(runs.begin() + 1), std::move_iterator(runs.end())}};
       else
-        state.paused.push_back(paused_from(member, std::move(runs)));
+        state.paused.push_back(
+            paused_from(member, encoding::decode<Contents>(runs.at(0)).value(), image));
     }
   }
   common = encoding::decode<Common>(text_of(collectives::broadcast(
