@@ -208,7 +208,8 @@ class Node {
         .slots = options_.slots,
         .room = options_.room,
         .dock = dock_.contact(),
-        .caveat = caveat_};
+        .caveat = caveat_,
+        .shares_directory = sees_job_};
   }
 
   void hear(const protocol::Peer& from, protocol::Message message) {

@@ -47,6 +47,8 @@ struct Circumstances {
   std::set<CheckpointId> damaged;
   /// Nodes within reach still follow another coordinator, and may know what old disks do not.
   bool is_contested = false;
+  /// The client was away while the job ran, and the machines could leave it no notes.
+  bool has_missed_saves = false;
 };
 
 struct Voter {

@@ -203,6 +203,7 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
   contacts_.insert(client);
   arrivals_.refusals.erase(client);
   if (attach.archived) note_archive(*attach.archived);
+  client_has_seen_work_ = attach.has_seen_work;
   note(attach.memory);
   take_changes(attach.changes);
   // Rank 0 must hear of it before any later save, from which on the client trusts its outputs.

@@ -324,7 +324,8 @@ class Coordinator {
   // What outlasts an epoch.
   std::int64_t iteration_ = 0;
   job::Point furthest_saved_;
-  std::string last_caveat_;  // Of any epoch so far.
+  bool client_has_seen_work_ = false;  // As in `Attach`.
+  std::string last_caveat_;            // Of any epoch so far.
   Archiving archiving_;
   Needs needs_;
   Pacer pacer_;

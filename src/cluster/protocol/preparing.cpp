@@ -86,19 +86,22 @@ bool Coordinator::expects_absentees() const {
 Circumstances Coordinator::circumstances() const {
   const Ticks quiet = now_ - arrivals_.last;
   const auto is_recent = [&](auto& refusal) { return now_ - refusal.second < ticks::recent; };
-  return {.epoch = epoch_,
-          .coordinator = self_,
-          .watched = !clients_.empty(),
-          .witnessed = clients_.witnessed(),
-          .accepted_by_client = accepted_by_client_,
-          .ceiling = ceiling_,
-          .consent = consent_,
-          .all_have_arrived = occasion_ <= Occasion::restart || quiet >= ticks::recent,
-          .absentees_are_overdue = std::min(quiet, now_ - consent_since_) >=
-                                   ticks::first_arrivals(arrivals_.last_of_first_wave),
-          .damaged = damaged_,
-          .is_contested =
-              quiet < ticks::refusals && std::ranges::any_of(arrivals_.refusals, is_recent)};
+  const auto can_note = [](auto& one) { return one.second.profile.shares_directory; };
+  return {
+      .epoch = epoch_,
+      .coordinator = self_,
+      .watched = !clients_.empty(),
+      .witnessed = clients_.witnessed(),
+      .accepted_by_client = accepted_by_client_,
+      .ceiling = ceiling_,
+      .consent = consent_,
+      .all_have_arrived = occasion_ <= Occasion::restart || quiet >= ticks::recent,
+      .absentees_are_overdue = std::min(quiet, now_ - consent_since_) >=
+                               ticks::first_arrivals(arrivals_.last_of_first_wave),
+      .damaged = damaged_,
+      .is_contested = quiet < ticks::refusals && std::ranges::any_of(arrivals_.refusals, is_recent),
+      .has_missed_saves =
+          !client_has_seen_work_ && !ceiling_ && !std::ranges::all_of(followers_, can_note)};
 }
 
 /// A slow machine is better than one that may stop the job altogether. A first trouble may be

@@ -80,8 +80,9 @@ struct NodeProfile {
   std::string caveat;               // Something that the user should be told about this machine.
   std::optional<Benched> resigned;  // It has just stopped coordinating because it is slow.
   bool is_leaving = false;          // As after `Leaving`.
+  bool shares_directory = true;  // The job's. So it can note saves there while no client listens.
   TESSEL_FIELDS(peer, store, name, scratch, domain, kernel, pid, slots, room, dock, caveat,
-                resigned, is_leaving)
+                resigned, is_leaving, shares_directory)
 };
 
 struct Seat {
