@@ -5,11 +5,10 @@
 **Cause.** A checkpoint is named by its iteration, so a job can be saved only when its count rises. That count must follow from the members alone, since outputs and layouts depend on it ([the design](../each.md)).
 So a wave counts only its longest member's trips, and a member that is no longer than an earlier one of its wave counts none. A member with a large state also copies it at no more than 10 MB a second. More than 256 members count in groups.
 
-**Not yet fixed.** Neither of these was built.
+**Fix.** [Interim saves](../interim-saves.md). A member waits rather than run 50 trips beyond its saved copy, and the dealer waits rather than leave 50 finished members unsaved.
 
-| Option | Why not |
-|---|---|
-| Count every trip of every member | With 8,000 workers, 50 trips are a 160th of one step of each. The job would do nothing but save |
-| Name checkpoints by a number of their own, which may depend on timing, and hold each member 50 trips beyond its saved copy | This is the cure. But the protocol, the stores, the publisher and the places of tunables all compare iterations. It also brings back the cost of copying a wave field every 50 steps |
+**Cost.** It is measured in that entry.
 
-**Test.** `test_a_failure_costs_a_later_member_at_most_fifty_trips` and `test_a_failure_costs_at_most_fifty_of_very_many_members` in `tests/faults/test_each.py`, which are expected to fail.
+**Test.** `test_a_failure_costs_a_later_member_at_most_fifty_trips` and `test_a_failure_costs_at_most_fifty_of_very_many_members` in `tests/faults/test_each.py`; `tests/faults/test_members_trips.py`.
+
+**Found by** a check of the promises for 0.2.0.

@@ -9,6 +9,9 @@ rest are put back to 87. Every disk and process within reach is the same in both
 [the job's directory if the machines share it](shared_directory_misses_unheard_saves.md) (but for the last moment's saves),
 and [what `status` has shown](save_shown_by_status_is_forgotten.md), both also by [a keeper that has run throughout](living_keeper_ignores_noted_saves.md). So no save that anybody was told of is lost. To wait for every machine after each restart would not help when all are put back, and would pause jobs that have lost one for good.
 
+**An independent check** of this argument found it sound only if every disk that knew of the save is put back. Otherwise the job can pause in both histories, and [it now does](one_old_disk_outvotes_a_paused_machine.md).
+It also found that a node which is stopped while no client listens prints the last save on its own standard error. Nothing records that message, so that save can be forgotten too.
+
 **Cost.** Iterations are repeated.
 
 **Test.** `test_nor_is_one_that_nobody_was_told_of` in `tests/faults/test_memory.py`, expected to fail. It is the only excuse that the simulator's referee has besides consent, and does not cover what the directory has had time to note.

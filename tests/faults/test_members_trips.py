@@ -132,3 +132,10 @@ def test_a_stop_keeps_such_a_loops_trips(tessel, slow_pass, options):
     job.wait(status=75)
     hold.unlink()
     assert tessel(*command).stdout == "900\n" and visits(tessel)[1000] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_loops_offer_no_save.md")
+def test_it_holds_in_such_a_loop_without_arrays_too(tessel):
+    program = write(tessel, "var count = 0\nfor k in 0..100 { count += 1 + nap(50000) }\nprint count")
+    tessel("run", program, "-n", 2, "--save-period", 1, *SAVED)
+    assert events_in(tessel.directory / "events", "saved")

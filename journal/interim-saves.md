@@ -1,0 +1,33 @@
+# Saving between iterations
+
+**Problem.** A checkpoint was named by its iteration, and that count may not depend on timing, since files and changes of tunables are placed by it. But how much of an `each` is unsaved does depend on timing.
+So [a member could lose all its trips](bugs/each_loses_more_than_fifty_trips.md), and [a loop of slow calls](bugs/save_period_misses_a_slow_extern.md) was never saved.
+
+Only the last of these was built. The others were dropped on reading the code, so they have no numbers.
+
+| Option | Verdict |
+|---|---|
+| Count every trip of every member | With 8,000 workers, 50 trips are a 160th of one step of each |
+| Let the count itself depend on timing | The protocol would not change. But a lost epoch's writes could not be ordered among the replay's, and a coordinator could not place a change |
+| Reserve enough iterations for any timing, and skip the unused ones at the loop's end | A write in mid-loop needs a bound on that number, which depends on members that have not run |
+| Let only the member whose turn it is end iterations | One long member without an `iterate` would hold up all the others |
+| **A point is an iteration and a count of interim saves after it** | Chosen. All that was placed by iterations still is |
+
+## How it works
+- **Workers decide.** They all come to the same point, so they stage a snapshot there unasked, and it replaces the save that the coordinator had named. We had planned a request to the coordinator, and a round to hold the workers. Neither was needed.
+- **The period** is the coordinator's. If a hastened save has waited an eighth of a period, or a second in a stop, it says that the save is overdue, and rank 0 tells the other workers.
+- **No format changed.** A point is stored in the word that held the iteration. An interim one sets the top bit. Only the pieces of a running `each` differ, and only the build that wrote those reads them.
+- **The bound on members** is 50 finished ones, and one more for each team. Running members may all end in the same instant, and only leaving workers idle could prevent that.
+- **A client remembers only iterations.** If all disks are put back to an earlier save within one iteration, nobody notices. A stop gives no ceiling if the archive has only such an earlier save.
+
+[The README of `members`](../src/runtime/members/README.md#saves) has the rules for members.
+
+## What went wrong on the way
+- The first version copied a member's whole state every 25 trips, which is quadratic for one that fills a history. Copies now share their unchanged pieces.
+- The dealer always let the next member in turn pass its limit. In a loop of groups, every member comes to be that one.
+- A node posted a gate's limit before its save. A worker that saw only the first would have passed the next save. We found this by reading; the simulator has no shared memory.
+
+## Checked
+- 204 random programs with members (long, in teams, nested, very many, and in rounds) each lost a worker or a machine, on 2 to 4 processes. An `extern` noted every trip. A member repeated at most 50 trips,
+  and at most 48 members finished twice, besides one for each process. Files, lines and the count of iterations were those of an undisturbed run.
+- 8,000 simulated schedules with interim saves broke no promise.
