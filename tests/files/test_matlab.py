@@ -112,3 +112,11 @@ def test_a_logical_matrix_may_store_false(tmp_path):
     mask[1, 0] = False
     SAVERS["7"](tmp_path / "a.mat", {"mask": mask})
     assert_reads_as(tmp_path / "a.mat", mask.toarray(), "bool")
+
+
+def test_a_variable_whose_name_is_utf_8_is_not_read_as_zeros(tmp_path):
+    path = tmp_path / "a.mat"
+    SAVERS["6"](path, {"speeds": np.ones(3)})
+    path.write_bytes(path.read_bytes().replace(b"\1\0\0\0\6\0\0\0speeds", b"\x10\0\0\0\6\0\0\0speeds"))
+    assert scipy.io.loadmat(path)["speeds"].sum() == 3
+    assert "its variable's name" in refusal(path, [3])

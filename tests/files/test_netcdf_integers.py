@@ -31,3 +31,14 @@ def test_a_missing_value_is_no_integer(tmp_path, format, dtype, element, mark):
     path = save(tmp_path / "a.nc", format, dtype, [1, 0], **mark)
     assert "one that is missing" in refusal(path, [2], element)
     assert_reads_as(f"{path}:v,stored", np.array([1, 0]), element)
+
+
+@pytest.mark.parametrize("format", FORMATS)
+def test_what_is_not_a_time_is_missing(tmp_path, format):
+    assert_reads_as(save(tmp_path / "a.nc", format, "i8", [5, -2**63], units="seconds since 2020-01-01"), np.array([5, np.nan]))
+
+
+def test_a_job_with_checkpoints_gets_the_stored_numbers_too(tessel):
+    save(tessel.directory / "a.nc", "NETCDF4", "i2", [100, 201], scale_factor=2.0)
+    program = tessel.write('input a: [0..?] int from "a.nc:v"\ninput b: [0..?] int from "a.nc:v,stored"\nprint sum(a), sum(b)')
+    assert tessel("run", program, "-n", 2, "--simulate-machines", 2).stdout == "602 301\n"

@@ -3,7 +3,8 @@ import gzip
 
 import numpy as np
 import pytest
-from copying import read, refusal
+import scipy.io
+from copying import WAYS, read, refusal
 
 NAN = np.nan
 MOTION = {"e": "f64", "z": "f64"}
@@ -23,6 +24,8 @@ NAMED = {
     "legend and header": ("# depth vp\n# 1 depth\n# 2 vp\n10 5.5\n20 6.5\n", "depth", [10, 20]),
     "remark below the header": ("# depth vp vs\n# sorted by depth\n10 5.5 3\n", "depth", [10]),
     "two headers": ("# depth vp\n# rising depth\n10 5.5\n", "depth", "line 1 and line 2"),
+    "only the title has the name": ("# Marrow depth model\n# z vp vs\n10 5.5 3\n", "depth", "line 1 and line 2"),
+    "legend of bare names": ("# depth\n# count\n10,5\n", "count", "line 1 and line 2"),
     "names like little words": ("bx by bz\n1 2 3\n", "bz", [3]),
     "units between spaces": ("Station  Distance (km)  Time (s after origin)\nMB01  10  2.5\n", "time", [2.5]),
     "unit and date": ("time lat lon depth (km)\n2020-01-01 12:00:00 35.25 -117.5 8\n", "depth", "line 2"),
@@ -118,9 +121,9 @@ def test_plain_numbers(tmp_path, case):
     check(tmp_path, [None, None], *PLAIN[case])
 
 
-def test_fortrans_logicals(tmp_path):
+def test_masks_as_fortran_and_numpy_write_them(tmp_path):
     (tmp_path / "a.txt").write_text("k ok\n1 T\n2 F\n")
-    (tmp_path / "b.txt").write_text("True\nFalse\n")
+    (tmp_path / "b.txt").write_text("True\n0.000e+00\n")
     assert read(f"{tmp_path}/a.txt:ok", [None], "bool").tolist() == read(tmp_path / "b.txt", [None], "bool").tolist() == [True, False]
 
 
@@ -131,6 +134,13 @@ def test_every_member_of_a_gzip_file_counts(tmp_path):
     for rest in b"\0" + second[1:], second[:1], bytes(len(second)), b"2\n":
         path.write_bytes(first + rest)
         assert "damaged" in refusal(f"{path}:t", [None])
+
+
+def test_a_matrix_fills_small_arrays(tmp_path):
+    places = np.arange(12.0).reshape(4, 3)
+    scipy.io.mmwrite(tmp_path / "a.mtx", places)
+    for by, parts in WAYS:
+        np.testing.assert_array_equal(read(tmp_path / "a.mtx", [None], ["f64", 3], by=by, parts=parts), places)
 
 
 def test_matrix_market_has_the_same_numbers(tmp_path):

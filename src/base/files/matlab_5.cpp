@@ -173,6 +173,10 @@ std::vector<Decoded> decode_matlab(const FileDescriptor& file, const Location& l
   std::ranges::copy_if(names, std::back_inserter(distinct),
                        [&](const std::string& each) { return seen.insert(each).second; });
   std::string name = choose_dataset(outermost, distinct);
+  // matio then also looks for the values in the wrong place, and gives zeros.
+  if (name.empty())
+    throw Malformed(
+        "matio cannot read its variable's name. Load it in MATLAB or SciPy, and save it again");
   const std::size_t place = names.rend() - std::find(names.rbegin(), names.rend(), name) - 1;
   const bool is_version_5 = Mat_GetVersion(opened) == MAT_FT_MAT5;
   // In version 4 a sparse matrix's header has the shape of its list of entries.

@@ -49,6 +49,12 @@ Numbers as_reals(Number stored, Number given, Stored value) {
   return typed == value ? Numbers{value} : Numbers{value, typed};
 }
 
+bool counts_time(const NetcdfAttributes& attributes) {
+  const std::string units = attributes("units").value_or(NetcdfAttribute{}).text;
+  const std::string unit = units.substr(0, units.find(' '));
+  return unit == "days" || unit == "hours" || unit == "minutes" || unit.ends_with("seconds");
+}
+
 /// Reads the attributes that say which values are missing. They ought to have the variable's type,
 /// but often have another.
 class Masking {
@@ -218,6 +224,9 @@ NetcdfPacking packing_from(Number stored, bool has_default_fill,
   if (packing.missing.empty() && has_default_fill) packing.missing = {default_fill(stored)};
   masking.add_marks("missing_value");
   masking.set_range();
+  // xarray stores NumPy's "not a time" as it is, and no attribute says so.
+  if (stored == Number{Kind::integer, 8} && counts_time(attributes))
+    packing.missing.push_back(INT64_MIN);
   return packing;
 }
 

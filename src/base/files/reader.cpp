@@ -21,6 +21,7 @@
 #include "base/files/sac.h"
 #include "base/files/segy.h"
 #include "base/files/signatures.h"
+#include "base/files/strided.h"
 #include "base/files/table.h"
 #include "base/files/zip_archive.h"
 #include "base/own_folder.h"
@@ -68,8 +69,13 @@ std::unique_ptr<ByteSource> plain_contents(InputFile file) {
   return is_gzip(file) ? gzip_contents(file) : contents_of(std::move(file));
 }
 
-std::unique_ptr<Source> open_source(const Location& location, const Declared& array,
-                                    Need need = Need::values) {
+[[noreturn]] void throw_wrapped(const Type& type) {
+  throw Malformed(fmt::format(
+      "expected values that {} holds, but found entries at one place that add up to more",
+      to_string(type)));
+}
+
+std::unique_ptr<Source> open_format(const Location& location, const Declared& array, Need need) {
   const Format format = format_of_input(location);
   if (!location.dataset.empty() && (format == Format::npy || format == Format::matrix_market))
     throw Malformed("a file of this format holds only one array, which has no name");
@@ -105,6 +111,50 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
       return open_raw(std::move(file), RawLayout(location.dataset), array);
   }
   TESSEL_UNREACHABLE("unknown format");
+}
+
+/// A list of entries, for an array whose every element is a row of them.
+class Rows : public BufferedSource {
+ public:
+  Rows(std::unique_ptr<Source> list, Type number)
+      : list_(std::move(list)), number_(std::move(number)) {
+    shape = list_->shape;
+    element = element_of(number_);
+  }
+
+ private:
+  std::span<const std::byte> elements_of(const Box& box) override {
+    values_.assign(volume(box.count) * element.bytes, std::byte{});
+    Adder add(number_);
+    const EntryVisitor visit = [&](const Entries& entries) {
+      for (std::size_t i = 0; i < entries.size(); ++i) {
+        const std::int64_t row = entries.rows[i] - box.begin[0];
+        const std::int64_t column = entries.columns[i] - box.begin[1];
+        if (row >= 0 && row < box.count[0] && column >= 0 && column < box.count[1])
+          add(&values_[(row * box.count[1] + column) * element.bytes],
+              entries.values + i * element.bytes);
+      }
+    };
+    static_cast<SparseSource&>(*list_).read_rows(box.begin[0], box.begin[0] + box.count[0], number_,
+                                                 visit);
+    if (add.has_wrapped()) throw_wrapped(number_);
+    return values_;
+  }
+
+  std::unique_ptr<Source> list_;
+  Type number_;
+  Bytes values_;
+};
+
+std::unique_ptr<Source> open_source(const Location& location, const Declared& array,
+                                    Need need = Need::values) {
+  std::unique_ptr<Source> source = open_format(location, array, need);
+  if (array.element.fields.empty() || source->element.is_record() ||
+      !dynamic_cast<SparseSource*>(source.get()))
+    return source;
+  Type number = array.element;
+  while (!number.fields.empty()) number = Type(number.fields[0]);
+  return std::make_unique<Rows>(std::move(source), number);
 }
 
 /// Calls `visit(first, count)` for each run of adjacent elements of a box. Strides are in bytes.
@@ -301,11 +351,7 @@ std::int64_t measure(const Location& location, const Declared& array, int dimens
 }
 
 void refuse_totals(const Location& location, const Declared& array) {
-  naming(location, array, [&] {
-    throw Malformed(fmt::format(
-        "expected values that {} holds, but found entries at one place that add up to more",
-        to_string(array.element)));
-  });
+  naming(location, array, [&] { throw_wrapped(array.element); });
 }
 
 void read_text(const Location& location, const std::function<void(ByteSource&)>& read) {

@@ -175,6 +175,7 @@ class Table : public BufferedSource {
     if (wanted.kind == Kind::boolean) {
       if (const std::optional<bool> truth = truth_in(cell)) return *truth;
       if (cell == "T" || cell == "F") return cell == "T";  // As Fortran prints them.
+      if (const auto real = real_in(cell); real == 0 || real == 1) return real == 1;
       refuse(column, "true or false", "Correct it");
     }
     expect_clear_decimals(column, cell);

@@ -103,6 +103,12 @@ bool belongs_in_a_legend(std::string_view cell) {
   return is_unit(cell) || is_number(cell.substr(begin, cell.find_first_of(")]") - begin));
 }
 
+[[noreturn]] void refuse_two_headers(std::size_t upper, std::size_t lower) {
+  throw Malformed(fmt::format(
+      "line {} and line {} may each be the header, and they disagree. Remove one of them",
+      upper + 1, lower + 1));
+}
+
 class Search {
  public:
   Search(TopLines& top, const TableLayout& wanted) : top_(top), wanted_(wanted) {}
@@ -154,10 +160,7 @@ class Search {
     if (is_comment(upper.header) && !is_comment(lower.header)) return lower;
     if (!std::ranges::equal(upper.columns, lower.columns, {}, &Column::index, &Column::index) &&
         upper.width > 1 && lower.width > 1)
-      throw Malformed(fmt::format(
-          "line {} and line {} may each be the header, and they have the columns in other places. "
-          "Remove one of them",
-          upper.index + 1, lower.index + 1));
+      refuse_two_headers(upper.index, lower.index);
     const bool is_remark =
         is_comment(lower.header) && (!is_comment(upper.header) || lower.width < upper.width);
     return is_remark ? upper : lower;
@@ -211,6 +214,23 @@ class Search {
   std::vector<std::string> lacking_;
   std::string nearest_ = "It is empty", rejection_;
 };
+
+/// A comment that happens to have the wanted words may be the title of one that names the columns.
+/// And one word may be a line of a legend, if a comma could part the rows' cells.
+void expect_no_rival_comment(TopLines& top, const Reading& reading, std::string_view first_row) {
+  if (!is_comment(reading.header) || (reading.width == 1 && first_row.find(',') == kNone)) return;
+  const std::size_t first =
+      reading.width == 1 && reading.index > 0 ? reading.index - 1 : reading.index;
+  for (std::size_t index = first; top.at(index)->text != first_row; ++index) {
+    const Line& line = *top.at(index);
+    const Cells names = names_in(uncommented(line.text), reading.separator);
+    if (line.text == reading.header || !is_comment(line.text) || !reading.fits(names) ||
+        is_prose(names) || std::ranges::any_of(names, belongs_in_a_legend) ||
+        std::ranges::none_of(line.text, [](unsigned char c) { return std::isalpha(c) != 0; }))
+      continue;
+    refuse_two_headers(std::min(index, reading.index), std::max(index, reading.index));
+  }
+}
 
 /// A row that a sort has moved up, say, has numbers just where the first row has them.
 void expect_no_row_above(TopLines& top, const Reading& reading, const Cells& first_row) {
@@ -298,6 +318,7 @@ TableCursor::Place find_header(TopLines& top, TableLayout& layout) {
   if (const Line* next = top.at(last + 1); next != nullptr && is_line_of_units(reading, next->text))
     reading.units = top.at(++last)->text;
   if (const Sample rows = top.sample_from(last + 1); !rows.empty()) {
+    expect_no_rival_comment(top, reading, rows[0]);
     expect_no_unit_after_a_comma(reading, rows[0]);
     if (const Cells first_row = cells_of(rows[0], reading.separator); reading.fits(first_row)) {
       expect_no_row_above(top, reading, first_row);
