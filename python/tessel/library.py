@@ -98,7 +98,7 @@ def from_result(result, as_sparse):
     as_matrix = (result.row_count, size // max(result.row_count, 1))
     values = _view(result.array.data, size if result.entries < 0 else result.entries, dtype)
     places = tuple(_view(address, max(result.entries, 0), np.dtype("i8")) for address in (result.rows, result.columns))
-    if as_sparse or result.is_declared_sparse:
+    if (as_sparse or result.is_declared_sparse) and not dtype.names:  # SciPy has no matrix of records.
         import scipy.sparse
 
         return scipy.sparse.csr_matrix(values.reshape(as_matrix) if result.entries < 0 else (values, places), as_matrix, copy=True)

@@ -12,6 +12,7 @@ import tempfile
 import threading
 import weakref
 from pathlib import Path
+from typing import Any, Optional
 
 import numpy as np
 
@@ -84,7 +85,7 @@ class Job:
             if not parameters[key]["fields"]:
                 given[key] = without_names(given[key])
             if not parameters[key]["array"]:
-                given[key] = _one_element(given[key])
+                given[key] = _one_element(_as_typed(given[key], _element_of(parameters[key])))
         with self._lock, self._ending_at(KeyboardInterrupt):
             self._request(self._library.tessel_begin_call, name, given)
             found = self._whole_results()
@@ -216,14 +217,32 @@ def operator(matrix, **options):
     return result
 
 
+def _element_of(parameter: dict) -> Optional[np.dtype]:
+    """A function that cannot be called has none, and the job says why."""
+    return np.dtype(ast.literal_eval(parameter["element"])) if parameter["element"] else None
+
+
+def _as_typed(value: Any, element: Optional[np.dtype]) -> Any:
+    """As in a call inside a program, a tuple of numbers fills a record in order, and a float may narrow to `f32`."""
+    if element is None:
+        return value
+    if not element.names and isinstance(value, (float, complex)) and element in (np.float32, np.complex64):
+        return np.complex64(value) if isinstance(value, complex) else np.float32(value)
+    fields, names = fields_of(value), element.names or ()
+    if fields is None and isinstance(value, tuple) and len(value) == len(names) > 0 and all(map(np.isscalar, value)):
+        fields = dict(zip(names, value))
+    if fields is not None:
+        return {name: _as_typed(field, element[name].base if name in names else None) for name, field in fields.items()}
+    return type(value)(_as_typed(item, element) for item in value) if type(value) in (list, tuple) else value
+
+
 def _require_room(arrays, parameters):
     """Whatever the call leaves in its `inout` arrays must fit, since it cannot be undone."""
     for key, array in arrays.items():
         if not isinstance(array, np.ndarray) or not array.flags.writeable:
             raise TypeError(f"`{key}` is inout, so it needs a NumPy array that can be written to")
-        # A function that cannot be called has none, and the job says why.
-        element = np.dtype(ast.literal_eval(parameters[key]["element"] or "None") or array.dtype)
-        if not holds(array.dtype, element):
+        element = _element_of(parameters[key])
+        if element is not None and not holds(array.dtype, element):
             raise TypeError(f"`{key}` is inout, but its {array.dtype} cannot hold the {element} that the call leaves in it")
     for one, other in itertools.combinations(arrays, 2):
         if np.shares_memory(arrays[one], arrays[other]):

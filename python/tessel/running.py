@@ -100,7 +100,7 @@ def _run(program, inputs, params, returned, *, processes, sparse, echo, workspac
             outputs, files = _load([path for path, stamp in _stamps(output).items() if earlier.get(path) != stamp], output)
         else:
             outputs, files = _load(map(Path, json.loads((job / "summary.json").read_text())["outputs"]), output)
-        return Result(outputs, files, printed, messages, _finished(events))
+        return Result(outputs, files, printed, messages, _finished(events) or (_finished(job / "events.jsonl") if job and not options.get("interpret") else {}))
 
 
 def check(program, laws=False):

@@ -56,6 +56,42 @@ def test_a_sparse_argument_that_does_not_fit_is_only_refused():
         assert job.add(sp.eye(40)) == 80
 
 
+def test_plain_values_fill_records_as_in_a_program():
+    with package.Job("""record Place { x, z: f32 }
+                        fn pair(p: (int, f64)) = p.0 + p.1
+                        fn place(p: Place) = p.z
+                        fn double(inout a: [0..3] Place sparse) { a.x *= 2 }""") as job:
+        assert job.pair((1, 2)) == 3
+        assert job.place({"z": 0.1, "x": 0.2}) == job.place((0.2, 0.1)) == np.float32(0.1)
+        places = np.ones(3, [("x", "f4"), ("z", "f4")])
+        job.double(places)
+        assert places.tolist() == [(2, 1)] * 3
+
+
+def test_c_gets_a_field_that_is_a_small_array(tessel):
+    tessel.write("fn locate() = (time = 6.0, moment = [[1.0, 2.0, 3.0], [4.0, 5.0, 6.0]])\n")
+    tessel.write("""#include <stdio.h>
+        #include <tessel.h>
+        int main(void) {
+          float m[6];
+          tessel_job* job = tessel_new();
+          if (tessel_start(job, "program.tsl", NULL) || tessel_call(job, "locate") ||
+              !tessel_get(job, "return.moment", &(tessel_array){m, TESSEL_F32, 2, {3, 2}}) ||
+              tessel_get(job, "return.moment", &(tessel_array){m, TESSEL_F32, 2, {2, 3}, .is_column_major = 1})) return 1;
+          for (int i = 0; i < 6; ++i) printf("%g ", m[i]);
+          tessel_free(job);
+        }""", "main.c")
+    lib = TESSEL.parents[1] / "lib"
+    tessel.start_other("cc", "main.c", f"-I{ROOT}/src/tools/library", f"-L{lib}", "-ltessel", f"-Wl,-rpath,{lib}").wait()
+    assert tessel.start_other("./a.out").wait().stdout == "1 4 2 5 3 6 "
+
+
+def test_a_finished_job_gives_its_figures_again(tmp_path):
+    first, again = (package.run("var u: [0..9] f64\niterate k in 0..60 { u += 1 }\noutput u", job="job", processes=2, simulate_machines=2,
+                                scratch=tmp_path / "scratch").figures for _ in range(2))
+    assert first["iterations"] == again["iterations"] == 60
+
+
 def test_each_call_tests_the_checksums_of_what_it_reads(tmp_path):
     np.savez("speed.npz", speed=np.full(1000, 2500.0))
     damaged = (tmp_path / "speed.npz").read_bytes().replace(np.float64(2500).tobytes(), np.float64(9000).tobytes(), 1)

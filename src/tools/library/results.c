@@ -1,6 +1,7 @@
 // Finds results in the memory that the workers wrote, and copies them out.
 #include <complex.h>
 #include <math.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -143,18 +144,12 @@ static int64_t place_in(const tessel_array* array, int64_t position) {
   return place;
 }
 
-tessel_status tessel_get(tessel_job* job, const char* name, const tessel_array* into) {
-  tessel_result result;
-  if (tessel_find(job, name, &result)) return TESSEL_MISTAKE;
+/// Copies a result to every `parts`-th element of the array, from the element `part` on.
+static tessel_status copy_out(tessel_job* job, tessel_result result, const tessel_array* into,
+                              int64_t part, int64_t parts) {
+  const char* name = result.name;
   const tessel_array* from = &result.array;
   const int64_t size = size_of(from);
-  const int same_shape =
-      into->rank == from->rank && !memcmp(into->shape, from->shape, from->rank * sizeof(int64_t));
-  if (size < 0 || size_of(into) != size || (into->rank > 1 && !same_shape))
-    return fail(job, TESSEL_MISTAKE,
-                "`%s` has %d dimension(s), %lld elements and %lld along the first, so it does not "
-                "fit the array",
-                name, from->rank, (long long)size, (long long)from->shape[0]);
   if (!may_convert(from, into))
     return fail(job, TESSEL_MISTAKE, "the array's type cannot hold `%s`", name);
   if (size == 0) return TESSEL_OK;
@@ -162,7 +157,8 @@ tessel_status tessel_get(tessel_job* job, const char* name, const tessel_array* 
   const int64_t item =
       into->type == TESSEL_OTHER ? into->item_bytes : kNumberTypes[into->type].bytes;
   const int is_dense = result.entries < 0, same_type = into->type == from->type;
-  if (is_dense && same_type && result.step == item && (!into->is_column_major || into->rank < 2)) {
+  if (parts == 1 && is_dense && same_type && result.step == item &&
+      (!into->is_column_major || into->rank < 2)) {
     memcpy(into->data, from->data, size * item);
     return TESSEL_OK;
   }
@@ -176,11 +172,63 @@ tessel_status tessel_get(tessel_job* job, const char* name, const tessel_array* 
     const int64_t position =
         is_dense ? i : result.rows[i] * (size / result.row_count) + result.columns[i];
     const char* value = (const char*)from->data + i * result.step;
-    char* place = (char*)into->data + place_in(into, position) * item;
+    char* place = (char*)into->data + place_in(into, position * parts + part) * item;
     if (same_type)
       memcpy(place, value, item);
     else
       store(into->type, load(from->type, value), place);
   }
   return TESSEL_OK;
+}
+
+static tessel_status require_fit(tessel_job* job, const char* name, const tessel_array* from,
+                                 const tessel_array* into) {
+  const int64_t size = size_of(from);
+  const int same_shape =
+      into->rank == from->rank && !memcmp(into->shape, from->shape, from->rank * sizeof(int64_t));
+  if (size >= 0 && size_of(into) == size && (into->rank <= 1 || same_shape)) return TESSEL_OK;
+  return fail(job, TESSEL_MISTAKE,
+              "`%s` has %d dimension(s), %lld elements and %lld along the first, so it does not "
+              "fit the array",
+              name, from->rank, (long long)size, (long long)from->shape[0]);
+}
+
+/// A field that is a small array is listed number by number, as "place[0]", "place[1]" and so on.
+static int is_item_of(const struct WireResult* wire, const char* field) {
+  if (!wire || strncmp(wire->member.name, field, strlen(field)) != 0) return 0;
+  const char* subscripts = wire->member.name + strlen(field);
+  return subscripts[0] == '[' && !strchr(subscripts, '.');
+}
+
+static tessel_status get_items(tessel_job* job, const char* name, const struct WireResult* first,
+                               const tessel_array* into) {
+  const struct WireResult* last = first;
+  int64_t parts = 1;
+  for (; is_item_of(next_result(job, last), name); ++parts) last = next_result(job, last);
+  tessel_array whole = result_of(job, last).array;
+  const int most = sizeof whole.shape / sizeof whole.shape[0];
+  int small_rank = 0;
+  const char* subscripts = last->member.name + strlen(name);
+  for (const char* at = subscripts; at; at = strchr(at + 1, '[')) ++small_rank;
+  if (size_of(&whole) == 1 && into->rank == small_rank) whole.rank = 0;
+  if (whole.rank + small_rank > most)
+    return fail(job, TESSEL_MISTAKE, "`%s` has too many dimensions", name);
+  for (const char* at = subscripts; at; at = strchr(at + 1, '['))
+    whole.shape[whole.rank++] = strtoll(at + 1, NULL, 10) + 1;
+  tessel_status status = require_fit(job, name, &whole, into);
+  for (int64_t part = 0; !status && part < parts; ++part, first = next_result(job, first))
+    status = copy_out(job, result_of(job, first), into, part, parts);
+  return status;
+}
+
+tessel_status tessel_get(tessel_job* job, const char* name, const tessel_array* into) {
+  if (require_owner(job)) return TESSEL_MISTAKE;
+  const struct WireResult *items = NULL, *previous = NULL;
+  for (const struct WireResult* wire; (wire = next_result(job, previous)); previous = wire)
+    if (is_item_of(wire, name) && !is_item_of(previous, name)) items = wire;
+  if (items) return get_items(job, name, items, into);
+  tessel_result result;
+  if (tessel_find(job, name, &result) || require_fit(job, name, &result.array, into))
+    return TESSEL_MISTAKE;
+  return copy_out(job, result, into, 0, 1);
 }

@@ -98,7 +98,8 @@ tessel_status tessel_start(tessel_job* job, const char* program, const char* con
 tessel_status tessel_call(tessel_job* job, const char* name);
 
 /* Results last until the next call. They are "return", each `inout` parameter, and each `output`
- * that ran. A record's fields are also there by themselves, as in "return.iterations". Of
+ * that ran. A record's fields are also there by themselves, as in "return.iterations"; one that
+ * is a small array, only to `tessel_get`. Of
  * several with one name the last counts, and the `inout` parameters come last; `tessel_result_at`
  * gives them all.
  *

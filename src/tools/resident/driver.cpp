@@ -66,7 +66,7 @@ void describe_parameters(Entry& entry) {
     std::vector<std::int64_t> small_extents;
     const Type item = unfold(entry.call.types[i], small_extents);
     entry.parameters[i].has_fields = !item.is_scalar();
-    if (entry.parameters[i].is_inout) entry.parameters[i].element = files::npy_description(item);
+    entry.parameters[i].element = files::npy_description(item);
   }
 }
 

@@ -12,7 +12,7 @@ namespace tessel::resident {
 struct Parameter {
   std::string name;
   bool is_array = false, is_inout = false, has_default = false;
-  std::string element;     // Of an `inout` array, as NumPy describes it.
+  std::string element;     // Without small arrays, as NumPy describes it.
   bool has_fields = true;  // False if it is known to hold no records or tuples.
 };
 
