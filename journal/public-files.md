@@ -23,6 +23,24 @@ Every failure was a refusal. Those mended were full SEED volumes, the last recor
 Saving samples again in 273 ways (CSV, tabs, spaces, plain numbers, Matrix Market, parameters and lists) showed one silent misreading: plain numbers with a separator after each row got a column of NaNs.
 That looks the same as a last column with no values. Refusing both was the other option, but programs that print `"%g,"` are common, and an empty column is not.
 
+## The differences, looked at again
+After the readers were made stricter, the files of segyio's and ObsPy's repositories, and Debian 12's SciPy, were read again. ObsPy itself could not be installed, so its files were compared with 074b70fd, which had equalled it.
+pandas's files were not to be had, so its 48 tables were not read again; the tables that Debian's packages had put on the machine took their place.
+
+| Case | Who is right |
+|---|---|
+| `scalco` of a little-endian file | Tessel. The bytes are `f6 ff`, and segyio's own `header[0]` gives -10. Only its `attributes` gives -589825 |
+| The cube of one crossline | Tessel keeps inlines by crosslines. segyio does not agree with itself: `from_array` of the shape (4, 1, 5) comes back from `cube` as (1, 4, 5) |
+| SEG-Y formats 6, 9, 10 and 11 | Tessel: they equal the survey that they were made from. segyio 1.8.3 does not know them, and gives other samples |
+| SEG-Y format 4, and an unstated number of text headers | Refused. segyio 1.8.3 opens both, but has no rule for either |
+| The miniSEED record that states no encoding | [Mended](bugs/lone_miniseed_record_is_called_damaged.md). Its length and first samples are those that ObsPy's test expects. Every other miniSEED, SAC and SEG-Y file of ObsPy's reads as before |
+| Two damaged miniSEED files | Still refused. ObsPy drops a part of them |
+| Two channels with odd bytes in their names | They are read. Only ObsPy's shortened names for them are not known |
+| Two MATLAB files with tags that the format does not allow | Still refused, since matio cannot read them. [One gave zeros](bugs/matlab_name_in_utf_8_gives_zeros.md) if it was not asked for by name. The other 52 numeric variables equal SciPy's |
+| Four fields of one name | Unchanged. SciPy makes up names for the others |
+| A header that is a cell short | `row_names=skip` reads that form |
+| Debian's tables | 50 columns equal pandas's. Four files have `#` comments, which pandas takes for rows by default. One has short rows, and is refused |
+
 ## Speed
 Processor seconds, the best of three, on a busy machine. Ours is the whole command on one process: it reads the file into `[0..?]` and adds it up. The library's is the same inside a running Python. Sums agreed.
 
