@@ -14,7 +14,7 @@ and skipped whatever it did not know. Each guess had been added for a real file,
 The rows choose the separator, whatever is wanted of them. A header must be a list of names, above the first row and of its width, and all such lines must agree. Below it every line is cut into cells,
 also in the pass that only counted them before. Five small classes in `table_audit.cpp` each watch for one doubt.
 
-It still knows words: units, the little words of a sentence, and labels such as Total. Apart from a line of units, those only ever take a reading away. So a word too many in a list costs a refusal, and no wrong number.
+It still knows words: units, the little words of a sentence, and labels such as Total. Mostly those take a reading away, so that a word too many in a list costs a refusal. They also tell a line of units, and a title with a number in it.
 
 ## What no reader can tell
 These are read in the usual way, without a refusal, since the ordinary case looks just the same.

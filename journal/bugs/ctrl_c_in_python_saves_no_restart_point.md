@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `test_one_ctrl_c_at_a_terminal_saves_a_restart_point` in `tests/python/test_given_values.py`.
+**Test.** `test_python_does_not_pass_on_a_second_ctrl_c` in `tests/python/test_given_values.py`. The one before it runs a real job, but passed without the fix when the two signals merged.
 
 **Found by** a search of 074b70fd by a tester.

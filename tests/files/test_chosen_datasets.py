@@ -1,10 +1,12 @@
 """A file's only dataset stands in for a name that is absent, and not for one that is broken, or for another input."""
+import zipfile
+
 import h5py
 import netCDF4
 import numpy as np
 import pytest
 import scipy.io
-from copying import read
+from copying import read, refusal
 
 RATIO = "region Z = [0..?]\ninput vp: [Z] f64\ninput vs: [Z] f64\nprint mean(vp / vs)\n"
 
@@ -60,6 +62,28 @@ def test_an_array_whose_name_is_damaged_still_counts(tessel):
     np.savez(path, model=[3000.0], uncertainty=[0.5])
     path.write_bytes(path.read_bytes().replace(b"model.npy", b"model.npx"))
     assert "model.npx" in tessel("run", tessel.write("input model: [0..?] f64\nprint sum(model)"), "--interpret", status=1).stderr
+
+
+@pytest.mark.filterwarnings("ignore:Duplicate name")
+def test_a_damaged_name_is_told_from_an_array_that_was_appended_again(tmp_path):
+    path = tmp_path / "a.npz"
+    np.savez(path, v0=[1.0], v1=[2.0])
+    sound = path.read_bytes()
+    with zipfile.ZipFile(path, "a") as archive, archive.open("v0.npy", "w") as member:
+        np.save(member, [3.0])
+    assert read(f"{path}:v0", [1]) == [3]
+    path.write_bytes(b"v0.npy".join(sound.rsplit(b"v1.npy", 1)))
+    assert "damaged" in refusal(f"{path}:v0", [1])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/reading_all_members_of_an_npz_is_quadratic.md")
+def test_reading_every_array_of_an_archive_reads_it_about_once(tessel):
+    def bytes_read(count):
+        np.savez(tessel.directory / "all.npz", **{f"s{k}": [1.0] for k in range(count)})
+        program = tessel.write(f'for k in 0..{count} {{ input x: [0..1] f64 from "all.npz:s{{k}}"; assert x[0] == 1 }}')
+        return int(tessel("run", program, "--interpret", prefix=["sh", "-c", '"$@" && grep rchar /proc/$$/io; true', "sh"]).stdout.split()[-1])
+
+    assert bytes_read(400) < 2.5 * bytes_read(200)
 
 
 def test_the_declaration_tells_a_record_of_r_and_i_from_a_complex_number(tmp_path):

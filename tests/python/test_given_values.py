@@ -1,4 +1,5 @@
 """What a caller gives arrives as it is, or is refused; and what a run has made is kept."""
+import os
 import signal
 import sys
 
@@ -86,9 +87,9 @@ def test_c_gets_a_field_that_is_a_small_array(tessel):
     assert tessel.start_other("./a.out").wait().stdout == "1 4 2 5 3 6 "
 
 
-def test_a_finished_job_gives_its_figures_again(tmp_path):
-    first, again = (package.run("var u: [0..9] f64\niterate k in 0..60 { u += 1 }\noutput u", job="job", processes=2, simulate_machines=2,
-                                scratch=tmp_path / "scratch").figures for _ in range(2))
+def test_a_finished_job_gives_its_figures_again():
+    program = 'input u: [0..9] f64\niterate k in 0..60 { u += 1; if k % 20 == 0 { write u to "all.h5:u{k}" } }\noutput u'
+    first, again = (package.run(program, {"u": np.ones(9)}, job="job", processes=2, simulate_machines=2).figures for _ in range(2))
     assert first["iterations"] == again["iterations"] == 60
 
 
@@ -119,6 +120,28 @@ def test_one_ctrl_c_at_a_terminal_saves_a_restart_point(tessel):
     python.signal(signal.SIGINT)
     assert "KeyboardInterrupt" in python.wait(status=None).stderr
     assert "restart point" in tessel("status", "job").stdout
+
+
+def test_python_does_not_pass_on_a_second_ctrl_c(tessel):
+    """Two that come at one instant merge, so here the command has had its own before Python gets one."""
+    command = tessel.write(f"""#!{sys.executable} -u
+import signal
+heard = {{signal.SIGINT, signal.SIGUSR1}}
+signal.pthread_sigmask(signal.SIG_BLOCK, heard)
+print("ready")
+print(signal.sigwait(heard).name)
+open("second", "w").write(signal.sigwait(heard).name)
+""", "command")
+    command.chmod(0o700)
+    script = "import signal, tessel; signal.signal(2, signal.default_int_handler); tessel.run('program.tsl', echo=True)"
+    python = tessel.start_other(sys.executable, "-uc", script, env=PACKAGE | {"TESSEL": str(command)})
+    wait_until(lambda: "ready" in python.stdout, "the command")
+    child, = tessel.processes().keys() - {python.pid}
+    os.kill(child, signal.SIGINT)
+    wait_until(lambda: "SIGINT" in python.stdout, "the first signal")
+    python.process.send_signal(signal.SIGINT)
+    python.wait(status=None)
+    assert (tessel.directory / "second").read_text() == "SIGUSR1"
 
 
 def test_a_job_that_was_stopped_can_be_resumed_without_a_name(tessel):
