@@ -63,3 +63,16 @@ def test_explain_counts_the_rounds_of_later_tests(tessel, test):
 @pytest.mark.parametrize("harm", ["sum[0..31, 0..30](r)", "sum[i in 0..10^15](sin(i))", "sum(1 div int(0 * r))"])
 def test_what_a_guard_protects_does_not_run(tessel, guard, harm):
     rounds_of(tessel, f"if {guard} {harm} < 0 {{ break }}\nif k >= 2 and max(r) < 1e-9 {{ break }}\nif {guard} {harm} < 1 {{ break }}\nif min(r) < 0 {{ break }}")
+
+
+def test_nor_does_a_reduction_whose_subscript_has_moved_on(tessel):
+    program = tessel.write("""region Line = [0..9]
+        var a: [0..3, Line] f64 = 1
+        var row = 0
+        iterate while true {
+          let before = norm[i in Line](a[row, i])
+          row += 1
+          if row == 3 or norm[i in Line](a[row, i]) < before { break }
+        }
+        print row""")
+    assert tessel("run", program, "-n", 2).stdout == "3\n"

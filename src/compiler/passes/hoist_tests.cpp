@@ -24,6 +24,7 @@ class Hoister {
   Hoister(Program& program, Procedure& procedure)
       : program_(program), procedure_(procedure), effects_(program) {
     effects_.trust_library_reductions();
+    for (const auto& [id, value] : definitions(program)) steady_.insert(id);
   }
 
   /// From the inside and from the back, so that what has passed one test goes on to pass the one
@@ -252,11 +253,18 @@ class Hoister {
     });
   }
 
+  /// Whether it means the same in a companion, whatever is assigned in between.
+  bool is_steady(const Expr& expr) const {
+    return !contains(expr, [&](const Expr& part) {
+      return part.op == Op::variable && !steady_.contains(VariableId(part.id));
+    });
+  }
+
   bool visits_no_more(const Sweep& sweep, const Statement& companion) const {
     const auto* model = companion.as<Sweep>();
     if (!model) return false;
     const std::optional<Expr>&own = sweep.tasks[0].mask, &other = model->tasks[0].mask;
-    return !other || (own && same(*own, *other));
+    return !other || (own && same(*own, *other) && is_steady(*own));
   }
 
   static bool asks_for_a_list(const Statement& statement) {
@@ -317,7 +325,8 @@ class Hoister {
       const auto is_alike = [&](const Expr* other) {
         const Array& array = program_.arrays[array_of(*other)];
         return constant_of(array.border) == int(Border::none) &&
-               is_over(array.region, array_of(*read)) && same(read->operands, other->operands);
+               is_over(array.region, array_of(*read)) && same(read->operands, other->operands) &&
+               std::ranges::all_of(read->operands, std::bind_front(&Hoister::is_steady, this));
       };
       return always_readable(program_, *read, sweep.region) ||
              std::ranges::any_of(elements_read(model.tasks[0]), is_alike);
@@ -375,6 +384,7 @@ class Hoister {
   Program& program_;
   Procedure& procedure_;
   EffectAnalysis effects_;
+  std::set<VariableId> steady_{program_.indices.begin(), program_.indices.end()};
 };
 
 }  // namespace
