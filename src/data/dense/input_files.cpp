@@ -142,8 +142,8 @@ void InputFiles::adopt_from(Rank reader, const job::Input& input) {
   if (!host_.saves() && team_.endpoint().placement().machines() > 1 &&
       job::contradiction(inputs_, input))
     throw SharedMistake(
-        fmt::format("{} differs from the other machines' copies on {}, or has changed since the "
-                    "job read it. Copy it again, or remove the copies that you do not mean",
+        fmt::format("{} has changed since the job read it, or differs from the other machines' "
+                    "copies on {}. Copy it again, or remove the copies that you do not mean",
                     input.description(), machine_of(reader)),
         reader);
   adopt(input);
