@@ -26,6 +26,8 @@ both_ways = pytest.mark.parametrize("way", ["--interpret", "-n2"])
     ("a = if sqrt(b) > 0.5 then 1 else 0", " at index 2"),
     ("[i in R] a = sum[j in R](other[int(sqrt(b[i] + 0 * j))])", " at index 2"),
     ("a[1] = inf; a[2] = inf; let f = fft(a); print size(f)", " at index"),
+    ("print max_at(sqrt(b)).index", "\n"),
+    ("var t: [0..2, R] f64 = -1; each s in 0..2 { [i in R] t[s, i] += sqrt(t[s, i]) }", " at index"),
     ("print count(sqrt(b) > 0)", "\n"),
     ("var x = 2.0; while sqrt(x) >= 0 { x -= 1 }", "\n"),
 ])
@@ -43,5 +45,7 @@ def test_one_that_is_fetched_guarded_or_asked_about_does_not(tessel, way):
         [R where b < 0 or sqrt(b) > 0] a += 1
         whole = if b >= 0 then int(sqrt(b)) else 7
         each s in 0..2 { add_one(a); other = b + other }
+        var t: [0..2, R] f64
+        each s in 0..2 { [i in R] t[s, i] += if t[s, i] > 0 then log(b[i]) else 0 }
         print a, whole, other, sum[i in R where b >= 0](other[int(sqrt(b))])""")
     assert tessel("run", program, way, "--trap-nan").stdout == tessel("run", program, "--interpret").stdout

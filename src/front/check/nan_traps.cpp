@@ -33,7 +33,7 @@ class Trapper {
       if (!loop.members) return;
       std::set<tree::ArrayId> totals;
       for (const auto& [array, use] : loop.members->arrays)
-        if (use.changes()) totals.insert(array);
+        if (use.combine != Combine::none && !use.own_dimension) totals.insert(array);
       note_totals(loop.body, totals);
     });
   }
@@ -62,8 +62,8 @@ class Trapper {
   }
 
  private:
-  /// Notes the arrays that members change, by each name that a call gives them. A member may not
-  /// read those.
+  /// Notes the arrays that are totals of members, by each name that a call gives them. A member may
+  /// not read those.
   void note_totals(const tree::Block& body, const std::set<tree::ArrayId>& totals) {
     tree::for_each_statement(body, [&](const tree::Stmt& statement) {
       const auto* store = std::get_if<tree::Parallel>(&statement.node);
@@ -123,7 +123,9 @@ class Trapper {
   Test loses_nan(const Expr& value) {
     const bool asks = value.op == Op::equal || value.op == Op::not_equal ||
                       (value.op == Op::builtin && value.type == Type::boolean());
-    const bool picks = value.op == Op::field || value.op == Op::small_element;
+    // But the index of `max_at` is decided by the value beside it.
+    const bool picks =
+        (value.op == Op::field || value.op == Op::small_element) && root_of(value).op != Op::reduce;
     const Test deeper = in_parts(value, &Trapper::loses_nan);
     if (has_floats(value.type) || asks || picks) return deeper;
     return either(deeper, in_parts(value, &Trapper::gives_nan));
