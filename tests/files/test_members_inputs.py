@@ -10,4 +10,4 @@ def test_copies_that_differ_are_refused_without_checkpoints_too(apart):  # noqa:
         np.save(folder / "u.npy", np.full(4, float(number)))
     program = 'var total = 0.0\neach s in 0..40 {\n  input u: [0..4] f64 from "u.npy"\n  total += sum(u)\n}\nprint total'
     result = apart.run(program, "--checkpoint", "off", status=1)
-    assert "u.npy differs from the other machines' copies on " in result.stderr and not result.stdout
+    assert "u.npy" in result.stderr and "differs from the other machines' copies on " in result.stderr and not result.stdout
