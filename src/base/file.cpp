@@ -93,8 +93,12 @@ void copy_range(const FileDescriptor& from, std::int64_t from_offset, const File
                 std::int64_t to_offset, std::int64_t bytes) {
   // A file server may do this by itself, and some disks share the blocks.
   off_t source = from_offset, destination = to_offset;
-  for (ssize_t done = 1; bytes > 0 && done > 0; bytes -= std::max<ssize_t>(done, 0))
+  for (ssize_t done = 1; bytes > 0 && done > 0; bytes -= std::max<ssize_t>(done, 0)) {
     done = copy_file_range(from.get(), &source, to.get(), &destination, bytes, 0);
+    // It may be an earlier write's error, which a file server reports only once.
+    if (done < 0 && (errno == ENOSPC || errno == EDQUOT || errno == EIO))
+      throw_errno("cannot write " + to.name());
+  }
   for (std::vector<std::byte> part; bytes > 0; bytes -= part.size()) {
     part.resize(std::min<std::int64_t>(bytes, 1 << 20));
     from.read_at(source, part);

@@ -12,6 +12,7 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "base/files/file_server.h"
 #include "base/own_folder.h"
 
 namespace tessel::files {
@@ -162,6 +163,7 @@ std::vector<OtherUser> other_authors_of(const FileDescriptor& file) {
 }
 
 FileDescriptor open_input(const std::string& path, int flags) {
+  look_afresh(path);
   const Way way = way_to(path);
   FileDescriptor file = open_as(path, way, flags);
   for (const Way::Detour& link : way.detours)
@@ -225,9 +227,9 @@ bool can_read(const OtherUser& user, const FileDescriptor& file) {
          (is_at_its_path(file) && can_open(user, file, ACL_READ));
 }
 
-std::string acl_of(const std::string& path) {
+std::string acl_of(const std::string& path, const char* attribute) {
   std::string acl(64 << 10, '\0');  // The most that an attribute can hold.
-  const ssize_t bytes = lgetxattr(path.c_str(), kAclAttribute, acl.data(), acl.size());
+  const ssize_t bytes = lgetxattr(path.c_str(), attribute, acl.data(), acl.size());
   if (bytes < 0 && errno != ENODATA && errno != ENOTSUP && errno != ENOENT)
     throw_errno("cannot examine " + path);
   acl.resize(std::max<ssize_t>(bytes, 0));

@@ -52,11 +52,11 @@ std::filesystem::path real_path(const FileDescriptor& file);
 /// Whether the file is that user's, or he could open it by its path.
 bool can_read(const OtherUser& user, const FileDescriptor& file);
 
+constexpr char kAclAttribute[] = "system.posix_acl_access";
 /// The bytes of a file's ACL. Empty if it has none.
-std::string acl_of(const std::string& path);
+std::string acl_of(const std::string& path, const char* attribute = kAclAttribute);
 /// The ACL of a file that replaces one with `acl`. An owner or a group that it cannot have is named
 /// instead, so they keep their rights, and still count among its authors.
 std::string acl_for_heir(const std::string& acl, const struct stat& old, const struct stat& heir);
-constexpr char kAclAttribute[] = "system.posix_acl_access";
 
 }  // namespace tessel::files

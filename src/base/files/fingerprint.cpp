@@ -13,6 +13,7 @@
 
 #include "base/errors.h"
 #include "base/files/audience.h"
+#include "base/files/file_server.h"
 #include "base/files/hdf5.h"
 #include "base/files/npz.h"
 #include "base/files/paths.h"
@@ -86,7 +87,7 @@ bool is_on_own_disk(const FileDescriptor& file) {
 }
 
 Stamp stamp_of(const std::string& path) {
-  // By a descriptor, because only opening a file makes NFS ask its server.
+  look_afresh(path);
   struct stat status;
   const FileDescriptor file = open_and_examine(AT_FDCWD, path, O_RDONLY | O_NONBLOCK, status, path);
   if (!file && (is_absence(errno) || errno == ENXIO)) return {};

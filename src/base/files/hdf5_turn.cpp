@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "base/files/file_server.h"
 #include "base/files/fingerprint.h"
 #include "base/files/paths.h"
 #include "base/files/replacing.h"
@@ -36,18 +37,23 @@ bool could_replace(const struct stat& his, const std::string& target) {
          his.st_uid == directory->st_uid || (file && his.st_uid == file->st_uid);
 }
 
-enum class Locking { done, busy, impossible };
+enum class Locking {
+  done,
+  busy,
+  unsure,  // Nobody is seen to hold it, but a holder on another machine would not be.
+};
 
 Locking try_to_lock(const FileDescriptor& file, const std::string& path) {
   struct flock whole = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
-  if (fcntl(file.get(), F_OFD_SETLK, &whole) < 0)
-    return errno == EAGAIN || errno == EACCES ? Locking::busy : Locking::impossible;
+  const bool is_locked = fcntl(file.get(), F_OFD_SETLK, &whole) == 0;
+  if (!is_locked && (errno == EAGAIN || errno == EACCES)) return Locking::busy;
   // Its last holder removes it before letting go.
   struct stat opened;
   const std::optional<struct stat> named = fresh_status(path);
-  const bool is_current =
-      fstat(file.get(), &opened) == 0 && named && named->st_ino == opened.st_ino;
-  return is_current ? Locking::done : Locking::busy;
+  if (fstat(file.get(), &opened) < 0 || !named || named->st_ino != opened.st_ino)
+    return Locking::busy;
+  return is_on_own_disk(file) || (is_locked && has_common_locks(file)) ? Locking::done
+                                                                       : Locking::unsure;
 }
 
 }  // namespace
@@ -70,9 +76,13 @@ Turn::Turn(const std::string& target) : path_(turn_path(target)) {
         open(path_.c_str(), O_RDWR | kCareful | (held ? 0 : O_CREAT | O_EXCL), 0600), path_);
     const int error = file ? 0 : errno;
     if (!file && !held && error != EEXIST) cannot_write(target, error);
-    const Locking locking = file ? try_to_lock(file, path_) : Locking::busy;
-    if (locking != Locking::busy) {
+    Locking locking = file ? try_to_lock(file, path_) : Locking::busy;
+    // Without common locks the turn is its maker's, though a waiter may be trying the lock just
+    // now.
+    if (file && !held && !has_common_locks(file)) locking = Locking::unsure;
+    if (locking == Locking::done || (locking == Locking::unsure && !held)) {
       // So whoever may write to the file can tell when this process has gone.
+      old = fresh_status(target);
       if (!held && old) inherit_permissions(file, target, *old);
       lock_ = std::move(file);
       return;
@@ -80,8 +90,9 @@ Turn::Turn(const std::string& target) : path_(turn_path(target)) {
     const std::uint64_t stamp = held ? lasting_stamp(*held) : 0;
     if (std::exchange(holder, stamp) != stamp || !held) since = Clock::now();
     if (Clock::now() - since < 60s + (old ? old->st_size : 0) / kLeastBytesPerSecond * 1s) continue;
-    // A colleague's that cannot be opened never shows that he has gone.
-    if (error != EACCES || unlink(path_.c_str()) < 0)
+    // One that cannot be opened or locked never shows that its holder has gone.
+    if ((error != EACCES && locking != Locking::unsure) ||
+        (unlink(path_.c_str()) < 0 && errno != ENOENT))
       throw WorldError(fmt::format(
           "cannot write {}: another run has been writing to it for too long; is it suspended?",
           target));
@@ -99,6 +110,7 @@ void Turn::remove_abandoned(const std::string& target) {
 }
 
 std::optional<OldHdf5File> OldHdf5File::find(const std::string& path) {
+  if (!fresh_status(path)) return std::nullopt;
   FileDescriptor file(open(path.c_str(), O_RDONLY | kCareful), path);
   if (!file && errno != ENOENT) cannot_write(path, errno);
   if (!file) return std::nullopt;
@@ -145,12 +157,14 @@ void OldHdf5File::expect_untouched(std::uint64_t stamp) const {
 
 /// The library opens a file and then locks it. One that opened this before it was replaced should
 /// still find it locked. It then closes the file, and its user can try again.
-bool OldHdf5File::has_late_writer(std::uint64_t stamp) const {
+bool OldHdf5File::has_late_writer(std::uint64_t stamp,
+                                  const std::function<void()>& before_waiting) const {
   const bool shows = shows_writers();
   // A program counts as a writer only once its `open` is nearly done.
   std::this_thread::sleep_for(shows ? 2ms : 100ms);
   const auto give_up = Clock::now() + 10s;
   while (shows && has_writer(file_) == true) {
+    before_waiting();
     if (Clock::now() > give_up) return true;
     std::this_thread::sleep_for(2ms);
   }

@@ -4,8 +4,9 @@
 // - Publishers take turns, by a lock on the hidden file `.NAME.turn`.
 // - The HDF5 library's writers are kept out by its own kind of lock, and one that can be seen is
 //   waited for. If the file changes all the same, it is left alone.
-// - The old file gets a second, visible name before the rename: it is **set aside**. It loses that
-//   name again only if nobody can be writing to it.
+// - The old file gets a second name before the rename: it is **set aside**. It loses that name
+//   again only if nobody can be writing to it. The name is in the stage until there is a reason to
+//   keep it.
 #pragma once
 
 #include <sys/stat.h>
@@ -25,8 +26,8 @@ std::uint64_t lasting_stamp(const struct stat& status);
 class Turn {
  public:
   /// Throws a WorldError if another has kept its turn for longer than copying the file could take.
-  /// Somebody who could not replace the file is not waited for, and nobody is if there are no
-  /// locks.
+  /// Somebody who could not replace the file is not waited for. Where locks do not reach
+  /// other machines, a turn is taken to be abandoned only after that time.
   explicit Turn(const std::string& target);
   Turn(const Turn&) = delete;
   ~Turn();
@@ -54,7 +55,7 @@ class OldHdf5File {
   /// Throws a WorldError unless it is still at its path, with that stamp, and has no writer.
   void expect_untouched(std::uint64_t stamp) const;
   /// Once it has been replaced: whether a program has written to it, or is seen to be able to.
-  bool has_late_writer(std::uint64_t stamp) const;
+  bool has_late_writer(std::uint64_t stamp, const std::function<void()>& before_waiting) const;
 
  private:
   explicit OldHdf5File(FileDescriptor file) : file_(std::move(file)) {}

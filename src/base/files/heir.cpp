@@ -34,8 +34,8 @@ Heirs::Heir::Heir(const job::StagedFile& file, const std::string& job) : stage(S
   if (::pipe2(ends, O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
   const FileDescriptor its_end(ends[0]);
   lifeline = FileDescriptor(ends[1]);
-  const FileDescriptor log = stage.folder().open(kHeirLog, O_WRONLY | O_CREAT);
-  ::flock(log.get(), LOCK_EX | LOCK_NB);  // The heir keeps it for as long as it lives.
+  log = stage.folder().open(kHeirLog, O_WRONLY | O_CREAT);
+  ::flock(log.get(), LOCK_EX | LOCK_NB);
   process.emplace(Command{.words = {command_for_child(), kHeirWord, job, stage.folder().path()},
                           .life = Command::Life::detached,
                           .input_descriptor = its_end.get()},
@@ -43,6 +43,12 @@ Heirs::Heir::Heir(const job::StagedFile& file, const std::string& job) : stage(S
 }
 
 void Heirs::note(const job::Output& write) {
+  constexpr std::size_t kMostHeirs = 16;  // Each takes a process and four descriptors.
+  const auto has_room = [&] {
+    return heirs_.size() < kMostHeirs || heirs_.contains(write.file.stage);
+  };
+  if (!has_room()) dismiss_those_without_notes();
+  if (!has_room()) throw WorldError("too many folders have writes that are put off");
   const Heir& heir = heirs_.try_emplace(write.file.stage, write.file, job_).first->second;
   const std::string name =
       fmt::format("{:x}{}", hash_text(write.file.path + '\0' + write.dataset), kNoteEnding);
@@ -64,14 +70,22 @@ void Heirs::forget_published(Publisher& publisher) {
   });
 }
 
-void Heirs::dismiss() {
+void Heirs::dismiss_those_without_notes() {
+  std::set<std::string> needed;
+  for (const auto& [path, file] : files_) needed.insert(file.last.file.stage);
   for (auto& [name, heir] : heirs_) {
+    if (needed.contains(name)) continue;
     heir.process->signal(SIGKILL);
     heir.process->wait();
+    heir.log.close();  // NFS would keep a file that is open, under a name of its own.
     heir.stage.remove(kHeirLog);
   }
+  std::erase_if(heirs_, [&](const auto& heir) { return !needed.contains(heir.first); });
+}
+
+void Heirs::dismiss() {
   for (const auto& [path, file] : std::exchange(files_, {})) remove_notes(file);
-  heirs_.clear();
+  dismiss_those_without_notes();
 }
 
 void run_as_heir(const std::string& job, const std::string& stage) {

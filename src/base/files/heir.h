@@ -16,13 +16,14 @@
 
 namespace tessel::files {
 
-/// A run's notes, and an heir for each stage that has had any. Destroying this is like dying.
+/// A run's notes, and an heir for each stage that has any. Destroying this is like dying.
 class Heirs {
  public:
   explicit Heirs(std::string job) : job_(std::move(job)) {}
 
   bool has_notes_for(const std::string& path) const { return files_.contains(path); }
-  /// Replaces any note of the same dataset. Throws a WorldError if it cannot.
+  /// Replaces any note of the same dataset. Throws a WorldError if it cannot, as when many
+  /// stages have notes already.
   void note(const job::Output& write);
   void forget_published(Publisher& publisher);
   /// For a run that sees to its own end. Ends the heirs and removes the notes.
@@ -34,6 +35,7 @@ class Heirs {
 
     Stage stage;
     FileDescriptor lifeline;  // The heir reads the other end of this pipe.
+    FileDescriptor log;       // It stays locked while the run or the heir lives.
     std::optional<Process> process;
   };
   struct File {
@@ -42,6 +44,7 @@ class Heirs {
   };
 
   void remove_notes(const File& file) const;
+  void dismiss_those_without_notes();
 
   std::string job_;
   std::map<std::string, Heir> heirs_;  // By the stage's name.

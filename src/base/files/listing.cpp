@@ -10,6 +10,8 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/files/file_server.h"
+#include "base/files/paths.h"
 #include "base/hash.h"
 
 namespace tessel::files {
@@ -56,22 +58,40 @@ void expect_absence(int error, const fs::path& path) {
   if (!is_absence(error)) throw_errno("cannot look for files at " + path.string());
 }
 
+/// Tessel's own files and folders lie among the user's. Only a step that spells out the mark of
+/// such a name finds them.
+bool is_tessels_own(const fs::directory_entry& entry, const std::string& step) {
+  static const std::string kKey = fmt::format("{0}{0}{0}{0}{0}{0}{0}{0}", "[0-9a-f]");
+  static const std::pair<const char*, std::string> kMarked[] = {
+      {"tessel-job", "tessel-job-" + kKey},
+      {"unpublished", "unpublished-" + kKey},
+      {"replaced", "*.replaced-" + kKey + "*"},
+      {"pieces", "*.[hH]*5.pieces"}};
+  const std::string name = entry.path().filename();
+  for (const auto& [mark, pattern] : kMarked)
+    if (matches(pattern, name)) return step.find(mark) == std::string::npos;
+  for (const char* hidden : {".tessel-*", ".*.turn", ".*partial-*"})
+    if (matches(hidden, name)) return true;
+  std::error_code ignored;  // A job's directory, under any name.
+  return entry.is_directory(ignored) && fs::exists(entry.path() / "job.facts", ignored);
+}
+
 Names entries_matching(const fs::path& folder, const std::string& step) {
+  look_afresh(folder);
   if (const Start start(step); start.is_all) return {start.letters};
   Names found;
   std::error_code error;
   for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
        entry.increment(error)) {
     const std::string name = entry->path().filename();
-    if (matches(step, name) && !name.starts_with(".tessel-")) found.push_back(name);
+    if (matches(step, name) && !is_tessels_own(*entry, step)) found.push_back(name);
   }
   if (error) expect_absence(error.value(), folder);
   return found;
 }
 
-fs::path normal(const std::string& path) {
-  return fs::absolute(path.empty() ? "." : path).lexically_normal();
-}
+/// The same however the folder is reached. It need not exist.
+std::string real_folder(const fs::path& folder) { return directory_of(entry_of(folder / ".")); }
 
 }  // namespace
 
@@ -95,6 +115,7 @@ Names find_matches(const std::string& directory, const std::string& pattern) {
         found.push_back(fs::path(folder) / name);
   std::erase_if(found, [&](const std::string& name) {
     const fs::path path = base / name;
+    if (link_if_present(path)) look_afresh(path);
     struct stat status {};
     if (stat(path.c_str(), &status) != 0) {
       expect_absence(errno, path);
@@ -129,34 +150,53 @@ Names names_in(const job::Input& listing) {
   return names;
 }
 
-WrittenNames::WrittenNames(const std::string& directory) : directory_(directory) {}
+WrittenNames::WrittenNames(const std::string& directory, const std::string& inputs)
+    : starts_{fs::absolute(directory.empty() ? "." : directory)} {
+  if (!inputs.empty()) starts_.insert(fs::absolute(inputs));
+}
 
 void WrittenNames::add(const std::string& path, std::int64_t number) {
-  const fs::path whole = normal(path);
-  numbers_.emplace(whole, number);
-  numbers_.emplace(whole.lexically_relative(normal(directory_)), number);
+  for (fs::path name : {fs::absolute(path), fs::path(entry_of(path))})
+    for (; name.has_relative_path() && spellings_.insert(name).second; name = name.parent_path())
+      if (name.filename() != "." && name.filename() != "..")
+        folders_[real_folder(name.parent_path())].emplace(name.filename(), number);
 }
 
 Names WrittenNames::find(const std::string& pattern, std::int64_t after, std::int64_t last) const {
   const Steps steps(pattern);
-  if (steps.all.empty()) return {};
-  fs::path known = steps.root;
-  for (const std::string& step : steps.all) {
-    const Start start(step);
-    known /= start.letters;
-    if (!start.is_all) break;
-  }
+  if (steps.all.empty() || folders_.empty()) return {};
   std::set<std::string> found;
-  for (auto file = numbers_.lower_bound(known);
-       file != numbers_.end() && file->first.starts_with(known.native()); ++file) {
-    if (file->second <= after || file->second > last) continue;
-    Steps own(file->first);
-    if (own.root != steps.root || own.all.size() < steps.all.size() + steps.wants_folders) continue;
-    own.all.resize(steps.all.size());
-    if (std::ranges::equal(steps.all, own.all, matches))
-      found.insert(fmt::format("{}{}", own.root, fmt::join(own.all, "/")));
+  for (const fs::path start : starts_) {
+    Names folders{steps.root};
+    for (const std::string& step : std::span(steps.all).first(steps.all.size() - 1))
+      for (const fs::path folder : std::exchange(folders, {}))
+        for (const auto& [name, number] : entries_in(start / folder, step))
+          folders.push_back(folder / name);
+    for (const fs::path folder : folders)
+      for (const auto& [name, number] : entries_in(start / folder, steps.all.back()))
+        if (after < number && number <= last &&
+            (!steps.wants_folders || folders_.contains(real_folder(start / folder / name))))
+          found.insert(folder / name);
   }
   return {found.begin(), found.end()};
+}
+
+WrittenNames::Entries WrittenNames::entries_in(const fs::path& folder,
+                                               const std::string& step) const {
+  const Start start(step);
+  // A step without wildcards may be a link, or `..`.
+  const fs::path first = start.is_all ? fs::path(entry_of(folder / start.letters))
+                                      : fs::path(real_folder(folder)) / start.letters;
+  const auto known = folders_.find(first.parent_path());
+  const Entries none;
+  const Entries& all = known == folders_.end() ? none : known->second;
+  if (start.is_all)
+    return {{start.letters, all.contains(first.filename()) ? all.at(first.filename()) : 0}};
+  Entries found;
+  for (auto entry = all.lower_bound(start.letters);
+       entry != all.end() && entry->first.starts_with(start.letters); ++entry)
+    if (matches(step, entry->first)) found.insert(*entry);
+  return found;
 }
 
 }  // namespace tessel::files

@@ -2,7 +2,9 @@
 // directory unless the pattern is absolute, and come in the order of their bytes.
 #pragma once
 
+#include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,17 +30,21 @@ Names names_in(const job::Input& listing);
 /// The files that a job has written. They count as there, whether or not they are published.
 class WrittenNames {
  public:
-  explicit WrittenNames(const std::string& directory);
+  /// Patterns start from `directory`, and from `inputs` too. They may reach a file by any way.
+  explicit WrittenNames(const std::string& directory, const std::string& inputs = "");
 
   /// Writes are numbered from 1. Only a file's first counts.
   void add(const std::string& path, std::int64_t number);
-  /// Among the files with after < number <= last, and their folders.
+  /// Among the files and folders that first came with a write after < number <= last.
   Names find(const std::string& pattern, std::int64_t after = 0,
              std::int64_t last = INT64_MAX) const;
 
  private:
-  std::string directory_;
-  std::map<std::string, std::int64_t> numbers_;  // By relative name, and by absolute name too.
+  using Entries = std::map<std::string, std::int64_t>;  // Each name's first write, or 0.
+  Entries entries_in(const std::filesystem::path& folder, const std::string& step) const;
+
+  std::set<std::string> starts_, spellings_;
+  std::map<std::string, Entries> folders_;  // By their real paths.
 };
 
 }  // namespace tessel::files

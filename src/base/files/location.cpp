@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/files/file_server.h"
 #include "base/files/paths.h"
 
 namespace tessel::files {
@@ -87,6 +88,7 @@ std::vector<std::string> files_ending(const std::string& name, const std::string
 
 std::vector<std::string> files_named(const std::string& name, const std::string& directory,
                                      const IsWritten& is_written) {
+  look_afresh(directory);
   const std::vector<std::string> found = files_ending(name, directory, kEndings, is_written);
   return found.empty() ? files_ending(name, directory, kInputEndings, is_written) : found;
 }
@@ -101,6 +103,7 @@ std::optional<Format> input_format_by_ending(const std::string& path) {
 Location locate(const std::string& text, const std::string& directory) {
   Location location{.path = text};
   const auto is_file = [&](const std::string& path) {
+    look_afresh(fs::path(directory) / path);
     std::error_code error;
     return fs::is_regular_file(fs::path(directory) / path, error);
   };

@@ -7,6 +7,7 @@
 #include <climits>
 
 #include "base/errors.h"
+#include "base/files/file_server.h"
 #include "base/own_folder.h"
 
 namespace tessel::files {
@@ -15,6 +16,7 @@ namespace fs = std::filesystem;
 
 std::string target_of(const std::string& path) {
   constexpr int kMostLinks = 40;  // As in Linux.
+  look_afresh(path);
   fs::path target = path;
   for (int links = 0; links < kMostLinks; ++links) {
     // Through one descriptor, so that the link which is read is the one which was tested.

@@ -8,7 +8,7 @@
 namespace tessel::files {
 
 /// The file that a write to `path` replaces: `path`, or where its symbolic links lead. It stops at
-/// another user's link, through which nothing is written.
+/// another user's link, through which nothing is written. It looks afresh (file_server.h).
 std::string target_of(const std::string& path);
 
 /// The file that `path` leads to, spelt alike however it was reached. It need not exist. Throws

@@ -7,9 +7,12 @@
 
 #include <cstdio>
 #include <system_error>
+#include <tuple>
 
 #include "base/errors.h"
 #include "base/files/audience.h"
+#include "base/files/file_server.h"
+#include "base/files/nfs4_acl.h"
 #include "base/files/paths.h"
 #include "base/own_folder.h"
 
@@ -30,10 +33,12 @@ void cannot_write(const std::string& path, int error) {
 }
 
 std::optional<struct stat> fresh_status(const std::string& path) {
-  // Opening a file makes NFS forget what it had cached about it.
-  const FileDescriptor opened(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  look_afresh(path);
+  // A folder's date may be too coarse to show its last change. But a client always asks its server
+  // about a name that is to be made anew. This makes none, since a folder cannot be linked.
+  std::ignore = link("/", path.c_str());
   struct stat status;
-  if (lstat(path.c_str(), &status) == 0) return status;
+  if (open_and_examine(AT_FDCWD, path, O_PATH | O_NOFOLLOW, status, path)) return status;
   if (errno != ENOENT) cannot_write(path, errno);
   return std::nullopt;
 }
@@ -72,9 +77,20 @@ void inherit_permissions(const FileDescriptor& file, const std::string& target,
   // Only the administrator can give a file away.
   const bool has_group =
       fchown(file.get(), old.st_uid, old.st_gid) == 0 || fchown(file.get(), -1, old.st_gid) == 0;
+  struct stat heir;
+  if (fstat(file.get(), &heir) < 0) cannot_write(target, errno);
+  if (const Nfs4Acl served(acl_of(target, kNfs4AclAttribute)); !served.is_empty()) {
+    // Even one that names nobody must take the place of what the directory has handed down.
+    const std::string kept = served.for_heir(old, heir);
+    if (fsetxattr(file.get(), kNfs4AclAttribute, kept.data(), kept.size(), 0) < 0) {
+      if (errno != EINVAL && errno != ENOTSUP && errno != EPERM && errno != EACCES)
+        cannot_write(target, errno);
+      if (served.names_anybody()) mode &= S_IRWXU;
+    } else if (served.names_anybody()) {
+      return;
+    }
+  }
   if (!acl.empty()) {
-    struct stat heir;
-    if (fstat(file.get(), &heir) < 0) cannot_write(target, errno);
     const std::string kept = acl_for_heir(acl, old, heir);
     // That sets the mode too.
     if (fsetxattr(file.get(), kAclAttribute, kept.data(), kept.size(), 0) == 0) return;

@@ -11,7 +11,9 @@
 #include <set>
 
 #include "base/files/audience.h"
+#include "base/files/file_server.h"
 #include "base/files/fingerprint.h"
+#include "base/files/hdf5_turn.h"
 #include "base/files/paths.h"
 #include "base/files/replacing.h"
 #include "base/files/temporary.h"
@@ -23,7 +25,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kStart = ".tessel-", kMiddle = "-stage-";
+constexpr std::string_view kStart = ".tessel-", kMiddle = "-stage-", kAside = "aside.";
 
 std::string prefix_of(const std::string& job) {
   return fmt::format("{}{}{}", kStart, job, kMiddle);
@@ -68,6 +70,27 @@ void clear_up_after_run(const fs::path& path) try {
 } catch (const std::runtime_error&) {
 }
 
+/// A run and its heir both keep the heir's log locked.
+bool has_lost_its_heir(const fs::path& path) try {
+  const std::optional<OwnFolder> stage = open_stage(path);
+  if (!stage || std::ranges::none_of(stage->names(), is_note)) return false;
+  const auto log = stage->open_if_present(kHeirLog, O_WRONLY);
+  // A run that is alive removes its notes before it lets go.
+  return log && has_common_locks(*log) && flock(log->get(), LOCK_EX | LOCK_NB) == 0 &&
+         std::ranges::any_of(stage->names(), is_note);
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+/// Of a publisher that was killed just after its rename.
+void rescue_if_written_to(const fs::path& file) {
+  const std::string name = file.filename();
+  const std::string aside = name.substr(name.find('-') + 1);
+  const auto status = name.starts_with(kAside) ? fresh_status(file) : std::nullopt;
+  if (status && status->st_nlink == 1 && name != name_while_aside(aside, lasting_stamp(*status)))
+    fs::rename(file, file.parent_path().parent_path() / aside);
+}
+
 /// On a file server, another boot may be another machine's.
 void remove_abandoned(const FileDescriptor& opened, const std::string& directory) {
   for (const fs::path& path : own_folders_in(directory, ".tessel-run.")) {
@@ -77,7 +100,7 @@ void remove_abandoned(const FileDescriptor& opened, const std::string& directory
       continue;
     const bool is_gone = boot == own_boot() ? space == own_namespace() && pid > 0 &&
                                                   kill(pid, 0) < 0 && errno == ESRCH
-                                            : is_on_own_disk(opened);
+                                            : is_on_own_disk(opened) || has_lost_its_heir(path);
     if (is_gone) clear_up_after_run(path);
   }
 }
@@ -104,6 +127,10 @@ std::string staged_name(const std::string& start, const std::string& path) {
   return start + name.substr(name.size() - std::min(name.size(), kKeptLetters));
 }
 
+std::string name_while_aside(const std::string& aside, std::uint64_t stamp) {
+  return fmt::format("{}{:x}-{}", kAside, stamp, file_name_of(aside));
+}
+
 Stage Stage::make(const job::StagedFile& file) {
   std::string target = fs::absolute(target_of(file.path));
   FileDescriptor directory = make_output_folder(directory_of(target));
@@ -118,10 +145,7 @@ Stage Stage::make(const job::StagedFile& file) {
 
 std::optional<Stage> Stage::find(const job::StagedFile& file) {
   std::string target = fs::absolute(target_of(file.path));
-  // Opening it for reading makes NFS ask its server what is in it now.
-  FileDescriptor directory = open_output(directory_of(target), O_RDONLY | O_DIRECTORY);
-  if (!directory && errno == EACCES)
-    directory = open_output(directory_of(target), O_PATH | O_DIRECTORY);
+  FileDescriptor directory = open_output(directory_of(target), O_PATH | O_DIRECTORY);
   if (!directory && !is_absence(errno)) throw_errno("cannot open " + directory_of(target));
   if (!directory) return std::nullopt;
   std::optional<OwnFolder> folder = OwnFolder::find(real_path(directory) / file.stage);
@@ -156,8 +180,10 @@ bool is_note(const std::string& name) {
 void remove_stage(const fs::path& path) try {
   const std::optional<OwnFolder> folder = open_stage(path);
   if (!folder) return;
-  for (const std::string& name : folder->names())
+  for (const std::string& name : folder->names()) {
+    rescue_if_written_to(path / name);
     unlinkat(folder->descriptor().get(), name.c_str(), 0);
+  }
   rmdir(path.c_str());
 } catch (const std::runtime_error&) {
 }

@@ -24,10 +24,14 @@ bool is_stage_of(const std::string& job, const std::string& name);
 /// `start` and the file's name, or as much of its end as leaves room for a draft's.
 std::string staged_name(const std::string& start, const std::string& path);
 
+/// The name in a stage of a replaced file that has that stamp (hdf5_turn.h). If it is written to
+/// before the stage is removed, it gets the name `aside`, beside the stage.
+std::string name_while_aside(const std::string& aside, std::uint64_t stamp);
+
 class Stage {
  public:
   /// Makes the output's directory too, if need be. The first time in a directory, it clears up
-  /// after runs on this machine that were killed. It waits for their heirs (heir.h), and reveals
+  /// after runs that were killed. It waits for their heirs (heir.h), and reveals
   /// any stage that still has notes.
   static Stage make(const job::StagedFile& file);
   static std::optional<Stage> find(const job::StagedFile& file);

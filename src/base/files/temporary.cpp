@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/files/audience.h"
+#include "base/files/file_server.h"
 #include "base/files/fingerprint.h"
 #include "base/files/paths.h"
 #include "base/files/replacing.h"
@@ -72,6 +73,7 @@ void Temporary::hand_over() {
 }
 
 void Temporary::publish() {
+  if (file_) expect_writes_accepted(file_);
   // By name, because a library may have put another file in our descriptor's place.
   const FileDescriptor finished(open_draft(hidden_, O_RDONLY).release(), options_.shown);
   const std::optional<struct stat> now = expect_replaceable(options_.permissions_of);

@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "base/files/audience.h"
+#include "base/files/file_server.h"
 #include "base/files/fingerprint.h"
 #include "base/files/hdf5.h"
 #include "base/files/old_pieces.h"
@@ -145,9 +146,10 @@ void UserFiles::fill(const Request& request, const std::string& name) const {
       openat(folder, name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, old_ ? 0600 : 0666),
       last.file.path);
   if (!copy) cannot_write(last.file.path, errno);
-  if (last.dataset.empty())
-    return copy_range(open_draft(stage_->path(last.file.name), O_RDONLY), 0, copy, 0,
-                      last.file.bytes);
+  if (last.dataset.empty()) {
+    copy_range(open_draft(stage_->path(last.file.name), O_RDONLY), 0, copy, 0, last.file.bytes);
+    return expect_writes_accepted(copy);
+  }
 
   if (old_) {
     copy_range(old_->file(), 0, copy, 0, old_->file().size());
@@ -155,6 +157,7 @@ void UserFiles::fill(const Request& request, const std::string& name) const {
     const FileDescriptor base = open_draft(stage_->path(last.base), O_RDONLY);
     copy_range(base, 0, copy, 0, base.size());
   }
+  expect_writes_accepted(copy);
   std::optional<Hdf5Merger> merger(stage_->path(name));
   for (const auto [write, has_values] : request.steps) {
     try {
@@ -174,6 +177,7 @@ void UserFiles::fill(const Request& request, const std::string& name) const {
                          write->number);
     }
   }
+  expect_writes_accepted(copy);
 }
 
 void UserFiles::rename(const Candidate& candidate) {
@@ -181,14 +185,20 @@ void UserFiles::rename(const Candidate& candidate) {
   const int from = stage_->folder().descriptor().get(), to = stage_->directory().get();
   if (old_) old_->expect_untouched(candidate.old_stamp);
   if (!candidate.aside.empty()) {
+    const bool is_shown = candidate.keeps_aside || candidate.was_changed;
+    const std::string aside =
+        is_shown ? candidate.aside : name_while_aside(candidate.aside, candidate.old_stamp);
     // Some file systems have no links.
-    if (linkat(to, name.c_str(), to, candidate.aside.c_str(), 0) < 0 && errno != EPERM &&
+    if (linkat(to, name.c_str(), is_shown ? to : from, aside.c_str(), 0) < 0 && errno != EPERM &&
         is_trouble(errno))
       cannot_write(candidate.file.path, errno);
   } else if (turn_) {
     if (renameat2(from, candidate.file.name.c_str(), to, name.c_str(), RENAME_NOREPLACE) == 0)
       return;
-    if (fresh_status(stage_->target()))
+    // NFS has no such rename, but there too a link replaces nothing.
+    if (errno == EINVAL && linkat(from, candidate.file.name.c_str(), to, name.c_str(), 0) == 0)
+      return stage_->remove(candidate.file.name);
+    if (errno == EEXIST || fresh_status(stage_->target()))
       throw WorldError(
           fmt::format("cannot write {}: another program has just made it, and it is left as it is",
                       candidate.file.path));
@@ -213,14 +223,24 @@ void UserFiles::settle(const Candidate& candidate) try {
 
 void UserFiles::settle_aside(const Candidate& candidate, const std::string& target) {
   const std::string path = fs::path(directory_of(target)) / candidate.aside;
-  std::optional<OldHdf5File> aside = OldHdf5File::find(path);
+  std::string present = fs::path(directory_of(target)) / candidate.file.stage /
+                        name_while_aside(candidate.aside, candidate.old_stamp);
+  if (!fresh_status(present)) present = path;
+  std::optional<OldHdf5File> aside = OldHdf5File::find(present);
   if (!aside) return;
+  const auto show = [&] {
+    if (present == path) return;
+    if (std::rename(present.c_str(), path.c_str()) < 0) cannot_write(path, errno);
+    present = path;
+    sync_names_in(directory_of(target));
+  };
   const std::optional<struct stat> now = fresh_status(target);
   const bool is_replaced = !now || now->st_ino != aside->status().st_ino;
   if (is_replaced && candidate.was_changed)
     return tell_(
         fmt::format("somebody changed {} while the job ran, so that is kept as {}", target, path));
-  if (is_replaced && (aside->has_late_writer(candidate.old_stamp) || candidate.keeps_aside)) {
+  if (is_replaced && (aside->has_late_writer(candidate.old_stamp, show) || candidate.keeps_aside)) {
+    show();
     // A later publisher comes here again, with the last entry of the log.
     return tell_(fmt::format(
         "{} is kept as {}, since another program may have it open for writing. If none has, you "
@@ -229,8 +249,8 @@ void UserFiles::settle_aside(const Candidate& candidate, const std::string& targ
   }
   aside.reset();
   old_.reset();  // NFS would keep a file that is open, under a name of its own.
-  unlink(path.c_str());
-  sync_removals(directory_of(target));
+  unlink(present.c_str());
+  sync_removals(directory_of(present));
 }
 
 void UserFiles::let_go() {

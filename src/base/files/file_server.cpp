@@ -1,0 +1,63 @@
+#include "base/files/file_server.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/sysmacros.h>
+
+#include <sstream>
+
+#include "base/files/fingerprint.h"
+
+namespace tessel::files {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// A client drops the names in a folder once it learns that the folder has changed. Unlike opening
+/// the folder, this needs no right to read it. Returns the mode, or 0.
+mode_t ask_server_about(const fs::path& path) {
+  struct statx status {};
+  const int flags = AT_STATX_FORCE_SYNC | AT_SYMLINK_NOFOLLOW;
+  return statx(AT_FDCWD, path.c_str(), flags, STATX_TYPE | STATX_MODE, &status) == 0
+             ? status.stx_mode
+             : 0;
+}
+
+void walk(fs::path reached, const fs::path& steps, int& links_left) {
+  for (const fs::path& step : steps) {
+    const fs::path folder = std::exchange(reached, reached / step);
+    const mode_t mode = ask_server_about(reached);
+    if (mode == 0) return;
+    std::error_code ignored;
+    if (S_ISLNK(mode) && links_left-- > 0)
+      walk(folder, fs::read_symlink(reached, ignored), links_left);
+  }
+}
+
+}  // namespace
+
+void look_afresh(const std::string& path) {
+  const int error = errno;
+  int links_left = 40;  // As in Linux.
+  walk({}, fs::path(".") / path, links_left);
+  errno = error;
+}
+
+bool has_common_locks(const FileDescriptor& file) {
+  if (is_on_own_disk(file)) return true;
+  struct stat status {};
+  if (fstat(file.get(), &status) < 0) return false;
+  const std::string device = fmt::format(" {}:{} ", major(status.st_dev), minor(status.st_dev));
+  std::istringstream mounts(read_or_nothing("/proc/self/mountinfo"));
+  for (std::string line; std::getline(mounts, line);)
+    if (line.find(device) != std::string::npos)
+      return line.find(",local_lock=none") != std::string::npos ||
+             line.find(",flock") != std::string::npos;
+  return false;
+}
+
+void expect_writes_accepted(const FileDescriptor& file) {
+  if (!is_on_own_disk(file)) file.sync();
+}
+
+}  // namespace tessel::files

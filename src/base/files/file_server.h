@@ -1,0 +1,25 @@
+// What a file server's client does not tell unless it is asked (journal/file-servers.md).
+#pragma once
+
+#include <string>
+
+#include "base/file.h"
+
+namespace tessel::files {
+
+/// Makes this machine forget what it had cached of each name on the path, links included, if
+/// another machine has changed that. NFS believes a name, and a name's absence, for up to a minute.
+/// Opening a file renews only its contents, so the file may be one that has been moved aside.
+///
+/// It costs a request to the server for each step. It reports nothing, and keeps errno.
+void look_afresh(const std::string& path);
+
+/// Whether a lock on the file is known to hold on every machine that sees it. It does not under
+/// NFS's `nolock` or `local_lock`, or Lustre's `localflock`.
+bool has_common_locks(const FileDescriptor& file);
+
+/// A server refuses a write, as when it is full, only after the call has returned, and only the
+/// descriptors that were open by then are told. This throws the WorldError of any such write.
+void expect_writes_accepted(const FileDescriptor& file);
+
+}  // namespace tessel::files
