@@ -7,7 +7,8 @@
 
 namespace tessel::runtime {
 
-Folder::Folder(Worker& worker) : worker_(worker), written_(worker.job.output_directory) {}
+Folder::Folder(Worker& worker)
+    : worker_(worker), written_(worker.job.output_directory, worker.job.input_directory) {}
 
 files::Found Folder::search(const files::Search& search) {
   if (worker_.member_files) return worker_.member_files->search(search);
@@ -56,7 +57,11 @@ files::Names Folder::as_first_seen(const std::string& pattern) {
 files::Found Folder::search_afresh(const files::Search& search) {
   std::vector<files::Names>& versions = versions_[search.pattern];
   if (!search.moment.empty()) return {versions.at(search.moment[0]), {search.moment[0]}};
-  files::Names now = files::united(look(search.pattern), written().find(search.pattern));
+  files::Names own = written().find(search.pattern);
+  std::erase_if(own, [&](const std::string& name) {
+    return files::find_matches(worker_.job.output_directory, files::exact_pattern(name)).empty();
+  });
+  files::Names now = files::united(look(search.pattern), own);
   if (versions.empty() || versions.back() != now) versions.push_back(std::move(now));
   return {versions.back(), {std::ssize(versions) - 1}};
 }

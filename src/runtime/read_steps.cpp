@@ -54,14 +54,36 @@ auto with_input(Worker& worker, const files::Location& location, const std::stri
   }
 }
 
-/// Among this machine's files and the job's own, or else the submitter's.
+/// Where a path that the program gives leads, from the input directory.
+files::Location input_location(const Worker& worker, const plan::File& file) {
+  return files::for_array(files::locate(worker.frame.format(file.path), worker.job.input_directory),
+                          file.subject);
+}
+
+/// Among this machine's files, the job's own and the submitter's.
 files::Location find_named_input(Worker& worker, const std::string& name) {
   const job::Job& job = worker.job;
-  const auto is_written = [&](const std::string& path) { return worker.written.has_written(path); };
+  files::Lender* const lender = job.submitter.addresses.empty() ? nullptr : worker.host.lender();
+  if (files::bound_input(job.bindings, name))
+    return files::find_input(name, job.input_directory, job.bindings, [&](const std::string& path) {
+      return lender && lender->stamp_of(path).value != 0;
+    });
+  const auto is_written = [&](const std::string& path) {
+    return !worker.caller && worker.written.has_written(path);
+  };
+  const std::vector<std::string> here = files::files_named(name, job.input_directory, is_written);
+  if (!here.empty() && !is_written(here[0]) && worker.host.saves()) {
+    // A finished job that goes on finds its own output beside the table that it read.
+    for (const auto& [key, input] : worker.inputs.all())
+      if (input.called == name && input.kind != job::Input::Kind::library &&
+          files::entry_of(here[0]) ==
+              files::entry_of(files::place_output(name, job.output_directory, job.bindings).path))
+        return {.path = input.path, .name = name};
+  }
   std::vector<std::string> lent;
-  if (!job.submitter.addresses.empty() && !files::bound_input(job.bindings, name) &&
-      files::files_named(name, job.input_directory, is_written).empty())
-    lent = worker.host.lender()->files_named(name);
+  if (lender && (here.empty() || (here == files::lesser_files_named(name, job.input_directory) &&
+                                  lender->has_other_copy({.path = here[0], .called = name}))))
+    lent = lender->files_named(name);
   if (lent.size() == 1) return {.path = lent[0], .name = name};
   return files::find_input(name, job.input_directory, job.bindings, [&](const std::string& path) {
     return is_written(path) || std::ranges::count(lent, path) > 0;
@@ -111,26 +133,23 @@ FileToRead file_to_read(Worker& worker, const plan::File& file) {
 FileToRead choose_file(Worker& worker, const plan::File& file) {
   if (worker.member_files)
     return worker.member_files->choose({worker.frame.format(file.path), file.subject},
-                                       output_location(worker, file));
-  const job::Job& job = worker.job;
-  dense::WrittenFiles& written = worker.written;
-  files::Location location;
-  if (file.name.empty()) {
-    location = output_location(worker, file);
-    if (!written.has_written(location.path))
-      location = files::locate(worker.frame.format(file.path), job.input_directory);
-    location = files::for_array(location, file.subject);
-  } else {
-    location = find_named_input(worker, file.name);
+                                       output_location(worker, file), input_location(worker, file));
+  const bool has_path = file.name.empty();
+  const files::Location as_input =
+      has_path ? input_location(worker, file) : find_named_input(worker, file.name);
+  const auto meant =
+      worker.written.meant_by(has_path ? output_location(worker, file) : as_input, as_input);
+  if (meant.write == 0) {
+    worker.written.note_input(as_input);
+    return {as_input, true, files::bound_input(worker.job.bindings, file.name) ? "" : file.name};
   }
+  const std::string& path = meant.location.path;
+  if (has_path && file.subject.empty())
+    return {meant.location, false, "", path};  // `lines` refuses it.
   // It is read by another path, which shows none of the links on this one. Until it is published,
   // nobody else could read it, so only those links will do that it could be written through.
-  if (written.has_written(location.path) && !files::open_input(location.path, O_PATH))
-    files::expect_allowed_output(location.path);
-  if (const std::optional<files::Location> own = written.begin_read(location))
-    return {*own, false, "", location.path};
-  written.note_input(location);
-  return {location, true, files::bound_input(job.bindings, file.name) ? "" : file.name};
+  if (!files::open_input(path, O_PATH)) files::expect_allowed_output(path);
+  return {worker.written.begin_read(meant), false, "", path};
 }
 
 files::Declared describe(const plan::Array& array, files::Shape shape) {

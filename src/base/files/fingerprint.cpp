@@ -183,7 +183,7 @@ std::optional<std::uint64_t> hash_of_dataset(const std::string& path,
 }
 
 std::vector<std::string> linked_files(const Location& location) try {
-  if (format_of_input(location) != Format::hdf5) return {};
+  if (!status_if_present(location.path) || format_of_input(location) != Format::hdf5) return {};
   return place_of_dataset(location).linked_files;
 } catch (const Malformed&) {
   return {};  // Whoever reads it will say what is wrong.

@@ -30,7 +30,7 @@ std::vector<std::string> pieces_named_in(const std::vector<std::string>& files);
 /// its values (hdf5_pieces.h), and needs no piece to be here.
 std::uint64_t hash_of_sources(const Location& location);
 
-/// Those of `names` by which a write would replace this dataset. Its own counts if it is there.
+/// Those of `names` by which a write would replace or make this dataset.
 std::vector<std::string> aliases_among(const Location& location, std::vector<std::string> names);
 
 /// Gives the empty file `draft` a dataset of zeros for the array. Returns the offset at which its
@@ -39,6 +39,13 @@ std::vector<std::string> aliases_among(const Location& location, std::vector<std
 /// `placement`, if given, gets a description of the dataset that does not depend on its values.
 std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array,
                         const std::vector<Piece>& pieces, std::string* placement);
+
+/// Gives such a draft, once it is filled, the marks for missing values that its dataset will have
+/// in the file `old`. So it reads as the published file will.
+void mark_as_if_merged(const std::string& draft, std::int64_t offset, const Location& output,
+                       const Declared& array, const Location& old);
+/// Whether those marks depend on the values, so that room cannot be made without them.
+bool is_marked_by_its_values(const std::string& placement);
 
 /// As the program named it.
 std::string dataset_of(const std::string& placement);

@@ -41,12 +41,13 @@ namespace tessel::files {
   X(H5Tget_member_name) X(H5Tget_member_offset) X(H5Tget_member_type) X(H5Tget_native_type)        \
   X(H5Tget_nmembers) X(H5Tget_sign) X(H5Tget_size) X(H5Tget_super) X(H5Tinsert)                    \
   X(H5Tis_variable_str) X(H5Tset_size) X(H5Zfilter_avail) X(H5Zregister) X(H5allocate_memory)      \
-  X(H5Tset_norm) X(H5Tcommit2) X(H5Pset_type_conv_cb) X(H5Literate) X(H5free_memory) X(H5open)
+  X(H5Tset_norm) X(H5Tcommit2) X(H5Pset_type_conv_cb) X(H5Literate) X(H5free_memory) X(H5open)     \
+  X(H5Olink) X(H5Tvlen_create)
 #define TESSEL_HDF5_CONSTANTS(X)                                                                   \
   X(H5P_CLS_DATASET_ACCESS_ID_g) X(H5P_CLS_DATASET_CREATE_ID_g) X(H5P_CLS_FILE_ACCESS_ID_g)        \
   X(H5P_CLS_FILE_CREATE_ID_g) X(H5P_CLS_LINK_CREATE_ID_g) X(H5T_C_S1_g) X(H5T_IEEE_F32LE_g)        \
   X(H5T_IEEE_F64LE_g) X(H5T_NATIVE_LDOUBLE_g) X(H5T_STD_I32LE_g) X(H5T_STD_I64LE_g)                \
-  X(H5T_STD_I8LE_g) X(H5P_CLS_DATATYPE_CREATE_ID_g) X(H5P_CLS_DATASET_XFER_ID_g)
+  X(H5T_STD_I8LE_g) X(H5P_CLS_DATATYPE_CREATE_ID_g) X(H5P_CLS_DATASET_XFER_ID_g) X(H5T_STD_REF_OBJ_g)
 // clang-format on
 
 struct Hdf5Library {

@@ -126,6 +126,12 @@ std::vector<std::string> links_in(hid_t file, bool only_hard) {
   return search.names;
 }
 
+hobj_ref_t reference_to(hid_t object) {
+  hobj_ref_t reference;
+  hdf5_check(hdf5().H5Rcreate(&reference, object, ".", H5R_OBJECT, -1), "a reference");
+  return reference;
+}
+
 void visit_references(hid_t type, std::byte* values, std::size_t count,
                       const ReferenceVisitor& visit) {
   const auto& h5 = hdf5();

@@ -29,6 +29,8 @@ void remove_attribute(hid_t object, const char* name);
 /// The paths of all the links in a file, of every kind or only the hard ones.
 std::vector<std::string> links_in(hid_t file, bool only_hard);
 
+hobj_ref_t reference_to(hid_t object);
+
 /// Shows `visit` each reference in `count` values of `type`, and its kind.
 using ReferenceVisitor = std::function<void(H5R_type_t kind, std::byte* reference)>;
 void visit_references(hid_t type, std::byte* values, std::size_t count,

@@ -9,9 +9,12 @@
 #include "base/errors.h"
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_gate.h"
+#include "base/files/hdf5_names.h"
 #include "base/files/hdf5_objects.h"
 #include "base/files/hdf5_pieces.h"
 #include "base/files/netcdf.h"
+#include "base/files/netcdf_dimensions.h"
+#include "base/files/netcdf_marks.h"
 #include "base/files/temporary.h"
 #include "base/hash.h"
 #include "base/types/values.h"
@@ -154,17 +157,21 @@ class Placing {
 
   std::optional<std::int64_t> run() {
     if (std::optional<Hdf5Id> old = find_old()) {
+      harden_other_names(file_, request_.name, *old);
       if (!has_no_other_name(*old)) return fill(leave_to_other_names(std::move(*old)));
       const Hdf5Id space(hdf5().H5Dget_space(*old));
       if (request_.is_netcdf && is_scalar(space) && shape_ == Shape{1} && request_.pieces.empty())
         shape_.clear();
-      if (has_dimensions(*old)) keep_dimensions(*old, space);
-      if (request_.is_netcdf) prepare_for_values(*old, request_.name, type_);
+      const bool is_alike = hdf5().H5Sget_simple_extent_type(space) != H5S_NULL &&
+                            extents_of(space) == shape_ &&
+                            hdf5().H5Tequal(Hdf5Id(hdf5().H5Dget_type(*old)), type_) > 0;
+      if (!is_alike) detach_chosen_dimensions(*old);
+      has_old_dimensions_ = has_dimensions(*old);
+      if (has_old_dimensions_) keep_dimensions(*old, space);
+      if (request_.is_netcdf) prepare_for_values(*old, *old, request_, type_);
       // Reusing it is what makes a second writing give the same bytes as the first.
       if (const auto offset = offset_of(*old, bytes_);
-          offset && request_.pieces.empty() &&
-          hdf5().H5Sget_simple_extent_type(space) != H5S_NULL && extents_of(space) == shape_ &&
-          hdf5().H5Tequal(Hdf5Id(hdf5().H5Dget_type(*old)), type_) > 0)
+          offset && request_.pieces.empty() && is_alike)
         return offset;
       if (can_grow() && request_.values.empty()) return std::nullopt;
       return fill(replace(std::move(*old)));
@@ -190,18 +197,20 @@ class Placing {
 
   /// The new dataset gets a copy of the attributes, but none of another file's, and no part in the
   /// old one's dimensions.
-  Hdf5Id leave_to_other_names(Hdf5Id old) const {
+  Hdf5Id leave_to_other_names(Hdf5Id old) {
     std::vector<Hdf5Attribute> attributes;
     if (info_of(old).fileno == info_of(file_).fileno)
       for (Hdf5Attribute& attribute : attributes_of(old))
         if (!ties_to_dimensions(old, attribute.name)) attributes.push_back(std::move(attribute));
+    const Hdf5Id kept(hdf5().H5Oopen(old, ".", H5P_DEFAULT));
     Hdf5Id dataset = create_instead(std::move(old), attributes);
-    if (request_.is_netcdf) prepare_for_values(dataset, request_.name, type_);
+    if (request_.is_netcdf && !attributes.empty())
+      prepare_for_values(dataset, kept, request_, type_);
     return dataset;
   }
 
   /// The old one goes first, so that the new one can have its room.
-  Hdf5Id create_instead(Hdf5Id old, const std::vector<Hdf5Attribute>& attributes) const {
+  Hdf5Id create_instead(Hdf5Id old, const std::vector<Hdf5Attribute>& attributes) {
     const auto& h5 = hdf5();
     if (!attributes.empty())
       h5.H5Pset_attr_creation_order(creation_, H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED);
@@ -248,13 +257,7 @@ class Placing {
     }
   }
 
-  hobj_ref_t reference_to(hid_t object) const {
-    hobj_ref_t reference;
-    hdf5_check(hdf5().H5Rcreate(&reference, object, ".", H5R_OBJECT, -1), "a reference");
-    return reference;
-  }
-
-  Hdf5Id replace(Hdf5Id old) const {
+  Hdf5Id replace(Hdf5Id old) {
     const auto& h5 = hdf5();
     const hobj_ref_t before = reference_to(old);
     bool is_referred_to = false;
@@ -280,7 +283,7 @@ class Placing {
     return dataset;
   }
 
-  Hdf5Id create() const {
+  Hdf5Id create() {
     const auto& h5 = hdf5();
     const Hdf5Id links(h5.H5Pcreate(*h5.H5P_CLS_LINK_CREATE_ID_g));
     h5.H5Pset_create_intermediate_group(links, true);
@@ -289,6 +292,10 @@ class Placing {
       const std::string_view name = name_ + (*name_ == '/');
       name_types(file_, request_.item, name >= "0u" ? "0type" : "+type");
     }
+    std::vector<Hdf5Id> dimensions;
+    if (request_.is_netcdf && !has_old_dimensions_ && request_.pieces.empty())
+      dimensions = choose_dimensions(file_, request_.name, shape_);
+    grow_with(dimensions);
     if (!request_.pieces.empty()) {
       // Only a copy that has left both its file and the index behind gives this: NaN, or -1.
       const Bytes all_ones(h5.H5Tget_size(type_), std::byte{0xff});
@@ -299,14 +306,35 @@ class Placing {
       h5.H5Pset_fill_time(creation_, H5D_FILL_TIME_NEVER);
     }
     const Hdf5Id space = make_space(shape_, can_grow() ? limits_.data() : nullptr);
-    return Hdf5Id(h5.H5Dcreate2(file_, name_, type_, space, links, creation_, H5P_DEFAULT),
-                  "to create the dataset " + request_.name);
+    Hdf5Id dataset(h5.H5Dcreate2(file_, name_, type_, space, links, creation_, H5P_DEFAULT),
+                   "to create the dataset " + request_.name);
+    if (!dimensions.empty()) attach_dimensions(dataset, dimensions);
+    return dataset;
+  }
+
+  /// Lets a new variable grow along those that are unlimited.
+  void grow_with(const std::vector<Hdf5Id>& dimensions) {
+    std::vector<hsize_t> limits, chunk;
+    for (const Hdf5Id& dimension : dimensions) {
+      const bool is_unlimited =
+          limits_of(Hdf5Id(hdf5().H5Dget_space(dimension))).at(0) == H5S_UNLIMITED;
+      const hsize_t extent = shape_[limits.size()];
+      chunk.push_back(is_unlimited || limits.size() + 2 < shape_.size()
+                          ? 1
+                          : std::clamp<hsize_t>(extent, 1, 512));
+      limits.push_back(is_unlimited ? H5S_UNLIMITED : extent);
+    }
+    if (std::ranges::count(limits, H5S_UNLIMITED) == 0) return;
+    limits_ = limits;
+    hdf5_check(hdf5().H5Pset_chunk(creation_, int(chunk.size()), chunk.data()), "chunks");
+    set_netcdf_fill(creation_, std::nullopt, type_);
   }
 
   /// Gives the new dataset its values if they are at hand, and otherwise says where they go.
   std::optional<std::int64_t> fill(const Hdf5Id& dataset) const {
     if (!request_.pieces.empty()) return 0;
     if (!can_grow()) return offset_of(dataset, bytes_).value();
+    if (request_.values.empty()) return std::nullopt;
     const auto& h5 = hdf5();
     const FileDescriptor values = open_draft(request_.values, O_RDONLY);
     const Hdf5Id space(h5.H5Dget_space(dataset));
@@ -336,10 +364,27 @@ class Placing {
   Hdf5Id type_;
   std::int64_t bytes_;
   Hdf5Id creation_;
+  bool has_old_dimensions_ = false;
   std::vector<hsize_t> limits_;  // Empty unless the dataset is to be able to grow.
 };
 
 }  // namespace
+
+void mark_like(const PlaceDataset& draft, const std::string& old_path) {
+  hdf5_gate::admit(old_path);
+  const Hdf5Id old_file(hdf5().H5Fopen(old_path.c_str(), kHdf5ReadOnly, hdf5_file_access()));
+  if (!draft.is_netcdf && !is_made_as_netcdf(old_file) &&
+      !holds_netcdf_variable(old_file, draft.name))
+    return;
+  const std::optional<Hdf5Id> old = find_dataset(old_file, stored_name(old_file, draft.name));
+  if (!old || info_of(*old).fileno != info_of(old_file).fileno) return;
+  Hdf5Id file = open_for_adding(draft.draft);
+  if (const std::optional<Hdf5Id> dataset = find_dataset(file, draft.name)) {
+    prepare_for_values(*dataset, *old, draft, packed_type(draft.item));
+    if (is_made_as_netcdf(*old)) write_text(file, "_NCProperties", "version=2");
+  }
+  hdf5_check(hdf5().H5Fclose(file.release()), "to write the file");
+}
 
 std::optional<std::int64_t> place_dataset(PlaceDataset request) {
   Hdf5Id file = open_for_adding(request.draft);

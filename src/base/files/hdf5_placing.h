@@ -10,4 +10,7 @@ namespace tessel::files {
 
 std::optional<std::int64_t> place_dataset(PlaceDataset request);
 
+/// As `mark_as_if_merged` in hdf5.h.
+void mark_like(const PlaceDataset& draft, const std::string& old_path);
+
 }  // namespace tessel::files

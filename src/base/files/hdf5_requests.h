@@ -72,6 +72,13 @@ struct PlaceDataset {
   TESSEL_FIELDS(draft, name, is_netcdf, item, shape, pieces, values, values_offset)
 };
 
+/// See `mark_as_if_merged`.
+struct MarkAsIfMerged {
+  PlaceDataset draft;
+  OpenDataset old;
+  TESSEL_FIELDS(draft, old)
+};
+
 /// Gives a MatlabVariable.
 struct FindMatlabVariable {
   OpenDataset where;
@@ -79,7 +86,10 @@ struct FindMatlabVariable {
 };
 
 using Hdf5Request = std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases,
-                                 PlaceDataset, FindMatlabVariable>;
+                                 PlaceDataset, FindMatlabVariable, MarkAsIfMerged>;
+
+/// Answers the library's question about a borrowed file. As pread, it stops at the file's end.
+std::string read_borrowed(const std::shared_ptr<Loan>& loan, std::string_view question);
 
 class Hdf5Process {
  public:

@@ -2,8 +2,10 @@
 #include "base/errors.h"
 #include "base/files/hdf5_dataset.h"
 #include "base/files/hdf5_gate.h"
+#include "base/files/hdf5_names.h"
 #include "base/files/hdf5_placing.h"
 #include "base/files/hdf5_requests.h"
+#include "base/files/lender.h"
 #include "base/files/matlab.h"
 
 namespace tessel::files {
@@ -35,10 +37,16 @@ class Server {
     return encoding::encode(hash_sources(hash.location));
   }
   std::string operator()(const ListAliases& list) {
-    return encoding::encode(list_aliases(list.location, list.names));
+    return encoding::encode(names_of_one_entry(list.location, list.names));
   }
   std::string operator()(const PlaceDataset& place) {
     return encoding::encode(place_dataset(place));
+  }
+  std::string operator()(const MarkAsIfMerged& mark) {
+    if (mark.old.borrowed_bytes)
+      hdf5_gate::borrow(mark.old.location.path, *mark.old.borrowed_bytes);
+    mark_like(mark.draft, mark.old.location.path);
+    return encoding::encode(true);
   }
 
  private:
@@ -56,6 +64,14 @@ class Server {
 }
 
 }  // namespace
+
+std::string read_borrowed(const std::shared_ptr<Loan>& loan, std::string_view question) {
+  const std::optional<Runs> run = encoding::decode<Runs>(question);
+  if (!loan || !run || run->offset < 0 || run->offset >= loan->size() || run->bytes < 0) return {};
+  std::string bytes(std::min(run->bytes, loan->size() - run->offset), '\0');
+  loan->read_at(run->offset, std::as_writable_bytes(std::span(bytes)));
+  return bytes;
+}
 
 Hdf5Process::Hdf5Process(Sandbox::Server helper)
     : sandbox_("the HDF5 library", kWord), helper_(std::move(helper)) {}

@@ -3,6 +3,7 @@
 
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_requests.h"
+#include "base/files/lender.h"
 #include "base/files/temporary.h"
 
 namespace tessel::files {
@@ -17,8 +18,8 @@ PlaceDataset request_for(const std::string& draft, const Location& output, const
 }  // namespace
 
 std::string dataset_to_write(const Location& output, const Declared& array) {
-  for (const std::string* name : {&output.dataset, &output.name, &array.name})
-    if (!name->empty()) return *name;
+  for (const std::string& name : {output.meant_dataset(), array.name})
+    if (!name.empty()) return name;
   return "data";
 }
 
@@ -30,6 +31,22 @@ std::int64_t start_hdf5(const std::string& draft, const Location& output, const 
   request.draft.clear();
   if (placement) *placement = encoding::encode(request);
   return request.values_offset;
+}
+
+void mark_as_if_merged(const std::string& draft, std::int64_t offset, const Location& output,
+                       const Declared& array, const Location& old) try {
+  MarkAsIfMerged request{request_for(draft, output, array), {old}};
+  if (!request.draft.item.is_integer()) return;
+  request.draft.values = draft;
+  request.draft.values_offset = offset;
+  if (old.loan) request.old.borrowed_bytes = old.loan->size();
+  Hdf5Process(std::bind_front(read_borrowed, old.loan)).ask(request);
+} catch (const Malformed&) {
+  // The publisher will refuse the dataset, and say why.
+}
+
+bool is_marked_by_its_values(const std::string& placement) {
+  return encoding::decode<PlaceDataset>(placement).value().item.is_integer();
 }
 
 std::string dataset_of(const std::string& placement) {

@@ -65,6 +65,7 @@ class Lender {
   virtual void note_listing(const job::Input& listing) = 0;
   /// Also 0 for a file that it does not lend.
   virtual Stamp stamp_of(const std::string& path) = 0;
+  virtual std::uint64_t lasting_stamp(const std::string& path) = 0;
   virtual job::Input input_at(const Location& location, Acquaintance acquaintance) = 0;
   virtual std::uint64_t hash_of(const job::Input& input, Acquaintance acquaintance) = 0;
   /// Of an input that this machine has too: false if the submitter has none, or the very same file.

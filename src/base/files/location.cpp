@@ -93,6 +93,10 @@ std::vector<std::string> files_named(const std::string& name, const std::string&
   return found.empty() ? files_ending(name, directory, kInputEndings, is_written) : found;
 }
 
+std::vector<std::string> lesser_files_named(const std::string& name, const std::string& directory) {
+  return files_ending(name, directory, kInputEndings);
+}
+
 std::optional<Format> input_format_by_ending(const std::string& path) {
   const std::string lower = with_case(path, std::tolower);
   for (const auto& [ending, format] : kInputEndings)
@@ -100,12 +104,14 @@ std::optional<Format> input_format_by_ending(const std::string& path) {
   return format_by_ending(path);
 }
 
-Location locate(const std::string& text, const std::string& directory) {
+Location locate(const std::string& text, const std::string& directory,
+                const std::function<bool(const std::string& path)>& is_lent) {
   Location location{.path = text};
   const auto is_file = [&](const std::string& path) {
     look_afresh(fs::path(directory) / path);
     std::error_code error;
-    return fs::is_regular_file(fs::path(directory) / path, error);
+    return fs::is_regular_file(fs::path(directory) / path, error) ||
+           (is_lent && is_lent(fs::path(directory) / path));
   };
   for (auto colon = text.find(':'); colon != text.npos; colon = text.find(':', colon + 1)) {
     const std::string path = text.substr(0, colon);
@@ -136,7 +142,7 @@ std::optional<std::string> bound_output(const Bindings& bound, const std::string
 Location find_input(const std::string& name, const std::string& directory, const Bindings& bound,
                     const IsWritten& is_written) {
   if (const auto path = bound_input(bound, name)) {
-    Location location = for_array(locate(*path), name);
+    Location location = for_array(locate(*path, "", is_written), name);
     location.is_own_file |= std::ranges::none_of(bound, [&](const auto& other) {
       std::error_code error;
       return other.first != name && other.first != "input:" + name &&
@@ -187,13 +193,6 @@ char separator_for(const Location& location) {
 bool is_netcdf(const Location& location) {
   const std::string lower = with_case(location.path, std::tolower);
   return lower.ends_with(".nc") || lower.ends_with(".nc4");
-}
-
-std::string place_of(const Location& location) {
-  if (input_format_by_ending(location.path) != Format::hdf5) return entry_of(location.path);
-  const std::string dataset = location.meant_dataset();
-  return entry_of(location.path) + ":" +
-         (std::filesystem::path("/") / dataset).lexically_normal().string();
 }
 
 std::string to_string(const Location& location) {

@@ -72,8 +72,9 @@ std::optional<std::string> bound_input(const Bindings& bound, const std::string&
 std::optional<std::string> bound_output(const Bindings& bound, const std::string& name);
 
 /// Splits `path` or `path:dataset`. A relative path is taken from `directory`. The path ends at
-/// a known ending, or else where it names a file that exists.
-Location locate(const std::string& text, const std::string& directory = "");
+/// a known ending, or else where it names a file that exists, or that `is_lent`.
+Location locate(const std::string& text, const std::string& directory = "",
+                const std::function<bool(const std::string& path)>& is_lent = {});
 
 inline Location in_memory(int descriptor, const std::string& name) {
   return {.path = "the caller", .name = name, .memory = descriptor};
@@ -82,12 +83,16 @@ inline Location in_memory(int descriptor, const std::string& name) {
 /// `location`, as where the program reads the array `name` from.
 Location for_array(Location location, const std::string& name);
 
-/// Says whether a file counts as there although it is not, because the job has written it.
+/// Says whether a file counts as there although it is not, because the job has written it or
+/// the submitter lends it.
 using IsWritten = std::function<bool(const std::string& path)>;
 
 /// The files `name.*` in `directory` that an input could be read from.
 std::vector<std::string> files_named(const std::string& name, const std::string& directory,
                                      const IsWritten& is_written = {});
+
+/// Those that it passes over if there are any others: tables, and formats that are only read.
+std::vector<std::string> lesser_files_named(const std::string& name, const std::string& directory);
 
 /// The path bound to `name`, or else the one file `name.*` of a known format in `directory`.
 /// Throws a UserError if there is none, or several.
@@ -117,9 +122,6 @@ bool is_netcdf(const Location& location);
 inline bool lists_entries(Format format) {
   return format == Format::npz || format == Format::matrix_market;
 }
-
-/// Equal for two locations if a write to one changes what the other reads.
-std::string place_of(const Location& location);
 
 std::string to_string(const Location& location);
 

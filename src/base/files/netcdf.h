@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/files/elements.h"
+#include "base/files/hdf5_attributes.h"
 #include "base/files/hdf5_library.h"
 #include "base/files/netcdf_packing.h"
 
@@ -15,6 +16,8 @@ bool is_made_as_netcdf(hid_t object);
 /// Whether its signed integers stand for unsigned ones, which NetCDF-3 lacked.
 bool is_unsigned(hid_t variable);
 
+bool is_dimension(hid_t dataset);
+std::int64_t length_of(hid_t dimension);
 /// Whether the dataset only gives a dimension its length, and so holds no values.
 bool is_bare_dimension(hid_t dataset);
 void mark_as_bare_dimension(hid_t dataset);
@@ -23,6 +26,8 @@ std::string stored_name(hid_t file, const std::string& variable);
 
 /// Whether it has named dimensions, or is one. Plain HDF5 has these too, as dimension scales.
 bool has_dimensions(hid_t dataset);
+/// The attribute of a variable whose dimensions Tessel chose (netcdf_dimensions.h).
+constexpr char kChosenDimensions[] = "dimensions_chosen";
 /// Whether that attribute of it makes it a dimension, or lists its own.
 bool ties_to_dimensions(hid_t dataset, const std::string& attribute);
 
@@ -32,11 +37,8 @@ Shape netcdf_shape(hid_t variable);
 /// Nothing if it does not hold real numbers.
 std::optional<NetcdfPacking> packing_of(hid_t variable);
 
-/// Changes a variable's attributes so that values of `type` will be read as they are written, and
-/// missing ones stay missing. Throws Malformed if it is not clear what they would stand for.
-void prepare_for_values(hid_t variable, const std::string& name, hid_t type);
-
-/// Has a new variable filled, where it grows, as the NetCDF library would fill it.
-void set_netcdf_fill(hid_t creation, hid_t variable, hid_t type);
+/// What marks the missing values of a variable without a `_FillValue`. Any byte may be a value,
+/// and so may any number of plain HDF5, unless the variable was filled.
+Numbers implied_marks(hid_t variable, Number stored);
 
 }  // namespace tessel::files

@@ -19,10 +19,8 @@ namespace tessel::files {
 namespace {
 
 using Kind = Number::Kind;
+using Traces = SegyTraces;
 using Segy = std::unique_ptr<segy_file, decltype(&segy_close)>;
-
-constexpr std::int64_t kHeaderBytes = SEGY_TEXT_HEADER_SIZE + SEGY_BINARY_HEADER_SIZE;
-constexpr int kSampleInterval = 4000;  // Microseconds. An array has none, but viewers need one.
 
 Segy open_with_segyio(const std::string& path, const char* mode) {
   Segy segy(segy_open(path.c_str(), mode), segy_close);
@@ -59,80 +57,12 @@ Shape geometry(segy_file* segy, int traces, long start, int trace_bytes) {
   return volume(cube) == traces ? cube : Shape{};
 }
 
-float rounded(double sample) {
-  if (std::isinf(float(sample)) && !std::isinf(sample))
-    throw Malformed(fmt::format("SEG-Y holds float32, for which {} is too large", sample));
-  return float(sample);
-}
-
 /// An integer field of a header, by the standard's number for its first byte.
 std::uint64_t field_in(std::span<const std::byte> header, int byte, int bytes, bool big_endian) {
   std::uint64_t value = 0;
   for (int i = 0; i < bytes; ++i)
     value = value << 8 | std::uint8_t(header[byte - 1 + (big_endian ? i : bytes - 1 - i)]);
   return value;
-}
-
-/// Where the traces are, as the file's headers say.
-struct Traces {
-  Traces() = default;
-  explicit Traces(const InputFile& file);
-
-  std::int64_t stride() const { return header_bytes() + samples * sample.bytes; }
-  std::int64_t header_bytes() const { return SEGY_TRACE_HEADER_SIZE * (1 + extra_headers); }
-
-  Number sample;
-  std::int64_t samples = 0, start = 0, end = 0, count = 0;
-  std::int64_t extra_headers = 0;  // Of each trace.
-  bool is_seismic_unix = false;
-};
-
-Traces::Traces(const InputFile& file) : end(file.size()) {
-  if (end < kHeaderBytes)
-    throw Malformed(
-        fmt::format("it is truncated: expected {} bytes of SEG-Y headers, but found only {}",
-                    kHeaderBytes, end));
-  Bytes header(kHeaderBytes);
-  file.read_at(0, header);
-  const bool big_endian = header[SEGY_BIN_FORMAT] != std::byte{};  // Every code is below 256.
-  const auto field = [&](int byte, int bytes) { return field_in(header, byte, bytes, big_endian); };
-  // Before revision 2 these bytes were free, and may hold anything. Some swap its two bytes.
-  const bool is_revised = std::max(field(3501, 1), field(3502, 1)) == 2;
-  const auto revised = [&](int byte, int bytes) { return is_revised ? field(byte, bytes) : 0; };
-  constexpr int kLongTraces = 3269, kMoreTraceHeaders = 3507, kTraceCount = 3513,
-                kFirstTrace = 3521, kTrailers = 3529;
-
-  sample = sample_type(std::int16_t(field(SEGY_BIN_FORMAT, 2)), big_endian);
-  // Revision 2.1 has given the last two of this field's four bytes to the type of the survey.
-  extra_headers = revised(kMoreTraceHeaders, field(3502, 1) == 1 ? 2 : 4);
-  start = kHeaderBytes + SEGY_TEXT_HEADER_SIZE * std::int16_t(field(SEGY_BIN_EXT_HEADERS, 2));
-  if (revised(kFirstTrace, 8) != 0) start = revised(kFirstTrace, 8);
-  if (start < kHeaderBytes || start > end)
-    throw Malformed("expected a number of extended text headers that the file has room for");
-  samples = revised(kLongTraces, 4) != 0 ? revised(kLongTraces, 4) : field(SEGY_BIN_SAMPLES, 2);
-  if (samples == 0 && end - start >= SEGY_TRACE_HEADER_SIZE) {
-    Bytes first(SEGY_TRACE_HEADER_SIZE);
-    file.read_at(start, first);
-    samples = field_in(first, SEGY_TR_SAMPLE_COUNT, 2, big_endian);
-    if (samples == 0)
-      throw Malformed("expected a number of samples in its headers, but found none");
-  }
-
-  const std::uint64_t stated = revised(kTraceCount, 8);
-  const std::int64_t trailers = std::int32_t(revised(kTrailers, 4));
-  if (trailers < 0 && stated == 0)
-    throw Malformed("expected a number of traces or of trailers, but found neither");
-  if (trailers >= 0) end -= SEGY_TEXT_HEADER_SIZE * trailers;
-  count = std::max<std::int64_t>(0, end - start) / stride();
-  if (trailers < 0 && stated <= std::uint64_t(count)) end = start + (count = stated) * stride();
-  if (start + count * stride() != end || count > INT32_MAX || stride() > INT32_MAX)
-    throw Malformed(fmt::format(
-        "it is truncated or its traces differ in length: expected whole traces of {} samples ({} "
-        "bytes each) after byte {}, but found {} bytes in all",
-        samples, stride(), start, file.size()));
-  if (stated != 0 && stated != std::uint64_t(count))
-    throw Malformed(
-        fmt::format("expected the {} traces that its header states, but found {}", stated, count));
 }
 
 /// Nothing states the byte order. It is the one in which the traces fill the file, or if both do,
@@ -361,6 +291,54 @@ std::unique_ptr<DenseSource> open_traces(InputFile file, const Traces& traces,
 
 }  // namespace
 
+SegyTraces::SegyTraces(const InputFile& file) : end(file.size()) {
+  if (end < kHeaderBytes)
+    throw Malformed(
+        fmt::format("it is truncated: expected {} bytes of SEG-Y headers, but found only {}",
+                    kHeaderBytes, end));
+  Bytes header(kHeaderBytes);
+  file.read_at(0, header);
+  const bool big_endian = header[SEGY_BIN_FORMAT] != std::byte{};  // Every code is below 256.
+  const auto field = [&](int byte, int bytes) { return field_in(header, byte, bytes, big_endian); };
+  // Before revision 2 these bytes were free, and may hold anything. Some swap its two bytes.
+  const bool is_revised = std::max(field(3501, 1), field(3502, 1)) == 2;
+  const auto revised = [&](int byte, int bytes) { return is_revised ? field(byte, bytes) : 0; };
+  constexpr int kLongTraces = 3269, kMoreTraceHeaders = 3507, kTraceCount = 3513,
+                kFirstTrace = 3521, kTrailers = 3529;
+
+  sample = sample_type(std::int16_t(field(SEGY_BIN_FORMAT, 2)), big_endian);
+  // Revision 2.1 has given the last two of this field's four bytes to the type of the survey.
+  extra_headers = revised(kMoreTraceHeaders, field(3502, 1) == 1 ? 2 : 4);
+  start = kHeaderBytes + SEGY_TEXT_HEADER_SIZE * std::int16_t(field(SEGY_BIN_EXT_HEADERS, 2));
+  if (revised(kFirstTrace, 8) != 0) start = revised(kFirstTrace, 8);
+  if (start < kHeaderBytes || start > end)
+    throw Malformed("expected a number of extended text headers that the file has room for");
+  samples = revised(kLongTraces, 4) != 0 ? revised(kLongTraces, 4) : field(SEGY_BIN_SAMPLES, 2);
+  if (samples == 0 && end - start >= SEGY_TRACE_HEADER_SIZE) {
+    Bytes first(SEGY_TRACE_HEADER_SIZE);
+    file.read_at(start, first);
+    samples = field_in(first, SEGY_TR_SAMPLE_COUNT, 2, big_endian);
+    if (samples == 0)
+      throw Malformed("expected a number of samples in its headers, but found none");
+  }
+
+  const std::uint64_t stated = revised(kTraceCount, 8);
+  const std::int64_t trailers = std::int32_t(revised(kTrailers, 4));
+  if (trailers < 0 && stated == 0)
+    throw Malformed("expected a number of traces or of trailers, but found neither");
+  if (trailers >= 0) end -= SEGY_TEXT_HEADER_SIZE * trailers;
+  count = std::max<std::int64_t>(0, end - start) / stride();
+  if (trailers < 0 && stated <= std::uint64_t(count)) end = start + (count = stated) * stride();
+  if (start + count * stride() != end || count > INT32_MAX || stride() > INT32_MAX)
+    throw Malformed(fmt::format(
+        "it is truncated or its traces differ in length: expected whole traces of {} samples ({} "
+        "bytes each) after byte {}, but found {} bytes in all",
+        samples, stride(), start, file.size()));
+  if (stated != 0 && stated != std::uint64_t(count))
+    throw Malformed(
+        fmt::format("expected the {} traces that its header states, but found {}", stated, count));
+}
+
 Shape cube_of_segy(const InputFile& file) {
   const Traces traces(file);
   const Segy segy = open_with_segyio(path_to(file.descriptor(file.size())), "rb");
@@ -380,94 +358,6 @@ std::unique_ptr<DenseSource> open_seismic_unix(InputFile file, const Declared& a
                                                const std::string& trace_field) {
   const Traces traces = seismic_unix_traces(file);
   return open_traces(std::move(file), traces, array, trace_field);
-}
-
-void SegyWriter::expect_writable(const Declared& array) {
-  const Shape& shape = array.shape;
-  if ((!array.element.is_float() && !array.element.is_integer()) || shape.empty() ||
-      shape.size() > 4)
-    throw Malformed(
-        fmt::format("SEG-Y holds real numbers in up to 4 dimensions, but this array is {} in {}",
-                    to_string(array.element), shape.size()));
-  if (shape.back() > INT16_MAX || volume(shape) == 0 || volume(shape) / shape.back() > INT32_MAX)
-    throw Malformed(fmt::format(
-        "SEG-Y holds one or more traces of 1 to {} samples, but this array has the shape {}",
-        INT16_MAX, to_string(shape)));
-}
-
-SegyWriter::SegyWriter(const Declared& array) : array_(array) {
-  const Shape& shape = array.shape;
-  format_ = array.element.is_float() ? SEGY_IEEE_FLOAT_4_BYTE : SEGY_SIGNED_INTEGER_4_BYTE;
-  samples_ = shape.back();
-  traces_ = volume(shape) / samples_;
-}
-
-std::int64_t SegyWriter::trace_offset(std::int64_t trace) const {
-  return kHeaderBytes + trace * (SEGY_TRACE_HEADER_SIZE + 4 * samples_);
-}
-
-void SegyWriter::start(const std::string& path) const {
-  const Segy segy = open_with_segyio(path, "r+b");
-  std::string text;
-  for (int line = 1; line <= 40; ++line)
-    text +=
-        fmt::format("C{:2} {:76}", line,
-                    line == 1   ? "WRITTEN BY TESSEL. SHAPE " + to_string(array_.shape)
-                    : line == 2 ? "INLINE AT BYTE 189, CROSSLINE AT 193. NOMINAL SAMPLE INTERVAL"
-                                : "");
-  char header[SEGY_BINARY_HEADER_SIZE] = {};
-  segy_set_bfield(header, SEGY_BIN_INTERVAL, kSampleInterval);
-  segy_set_bfield(header, SEGY_BIN_SAMPLES, int(samples_));
-  segy_set_bfield(header, SEGY_BIN_FORMAT, format_);
-  segy_set_bfield(header, SEGY_BIN_SEGY_REVISION, 0x100);
-  segy_set_bfield(header, SEGY_BIN_TRACE_FLAG, 1);
-  if (segy_write_textheader(segy.get(), 0, text.c_str()) ||
-      segy_write_binheader(segy.get(), header) || segy_flush(segy.get(), false))
-    throw_errno("cannot write " + path);
-  FileDescriptor::open(path, O_WRONLY).resize(trace_offset(traces_));
-}
-
-void SegyWriter::write_trace_headers(const FileDescriptor& file, Share share) const {
-  Shape cube(array_.shape.begin(), array_.shape.end() - 1);
-  if (cube.size() < 2) cube = {1, traces_};
-  cube.resize(3, 1);
-  for (std::int64_t trace = share.begin(traces_); trace < share.end(traces_); ++trace) {
-    char header[SEGY_TRACE_HEADER_SIZE] = {};
-    const auto set = [&](int field, std::int64_t value) {
-      segy_set_field(header, field, std::int32_t(value));
-    };
-    set(SEGY_TR_SEQ_LINE, trace + 1);
-    set(SEGY_TR_SEQ_FILE, trace + 1);
-    set(SEGY_TR_INLINE, trace / cube[2] / cube[1] + 1);
-    set(SEGY_TR_CROSSLINE, trace / cube[2] % cube[1] + 1);
-    set(SEGY_TR_OFFSET, trace % cube[2] + 1);
-    set(SEGY_TR_SAMPLE_COUNT, samples_);
-    set(SEGY_TR_SAMPLE_INTER, kSampleInterval);
-    file.write_at(trace_offset(trace), std::as_bytes(std::span(header)));
-  }
-}
-
-void SegyWriter::write_run(const FileDescriptor& file, std::int64_t first, std::int64_t count,
-                           const std::byte* elements) const {
-  const Type stored{array_.element.is_float() ? Type::Kind::f32 : Type::Kind::i32};
-  const Converter exactly(element_of(array_.element), stored);
-  std::vector<float> samples;
-  while (count > 0) {
-    samples.resize(std::min(count, samples_ - first % samples_));
-    const auto bytes = std::as_writable_bytes(std::span(samples));
-    if (array_.element.kind == Type::Kind::f64)
-      std::transform(reinterpret_cast<const double*>(elements),
-                     reinterpret_cast<const double*>(elements) + samples.size(), samples.begin(),
-                     rounded);
-    else
-      exactly.convert(elements, bytes.data(), samples.size());
-    segy_from_native(format_, samples.size(), samples.data());
-    file.write_at(trace_offset(first / samples_) + SEGY_TRACE_HEADER_SIZE + first % samples_ * 4,
-                  bytes);
-    first += samples.size();
-    count -= samples.size();
-    elements += samples.size() * exactly.from_bytes();
-  }
 }
 
 }  // namespace tessel::files

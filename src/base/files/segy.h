@@ -5,6 +5,23 @@
 
 namespace tessel::files {
 
+/// Where the traces are, as the file's headers say.
+struct SegyTraces {
+  static constexpr std::int64_t kHeaderBytes = 3600, kTraceHeaderBytes = 240;
+
+  SegyTraces() = default;
+  /// Throws Malformed.
+  explicit SegyTraces(const InputFile& file);
+
+  std::int64_t stride() const { return header_bytes() + samples * sample.bytes; }
+  std::int64_t header_bytes() const { return kTraceHeaderBytes * (1 + extra_headers); }
+
+  Number sample;
+  std::int64_t samples = 0, start = 0, end = 0, count = 0;
+  std::int64_t extra_headers = 0;  // Of each trace.
+  bool is_seismic_unix = false;
+};
+
 /// (lines, traces in a line, offsets), or nothing if the traces are not a regular cube.
 Shape cube_of_segy(const InputFile& file);
 
@@ -18,26 +35,5 @@ std::unique_ptr<DenseSource> open_segy(InputFile file, const Declared& array,
 /// never a cube.
 std::unique_ptr<DenseSource> open_seismic_unix(InputFile file, const Declared& array,
                                                const std::string& trace_field);
-
-/// Writes floats as IEEE float32, rounding if need be but never to infinity, and integers as int32.
-class SegyWriter {
- public:
-  /// Throws Malformed if the format cannot hold the array.
-  static void expect_writable(const Declared& array);
-  explicit SegyWriter(const Declared& array);
-
-  /// Gives an empty file its size, and its text and binary headers.
-  void start(const std::string& path) const;
-  void write_trace_headers(const FileDescriptor& file, Share share) const;
-  void write_run(const FileDescriptor& file, std::int64_t first, std::int64_t count,
-                 const std::byte* elements) const;
-
- private:
-  std::int64_t trace_offset(std::int64_t trace) const;
-
-  const Declared& array_;
-  int format_;
-  std::int64_t samples_, traces_;
-};
 
 }  // namespace tessel::files

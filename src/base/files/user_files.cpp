@@ -11,6 +11,7 @@
 #include "base/files/file_server.h"
 #include "base/files/fingerprint.h"
 #include "base/files/hdf5.h"
+#include "base/files/old_contents.h"
 #include "base/files/old_pieces.h"
 #include "base/files/paths.h"
 #include "base/files/replacing.h"
@@ -118,6 +119,7 @@ void UserFiles::make_candidate(const Request& request, Candidate& candidate) {
                             last.file.path);
   if (!file) throw_errno("cannot write " + last.file.path);
   if (const auto old = expect_replaceable(target)) inherit_permissions(file, target, *old);
+  if (last.dataset.empty() && !request.keeps_old) expect_nothing_lost(target, last.file.path, file);
   sync_with_permissions(file);
   struct stat status;
   if (fstat(file.get(), &status) < 0) throw_errno("cannot write " + last.file.path);
@@ -161,16 +163,16 @@ void UserFiles::fill(const Request& request, const std::string& name) const {
   std::optional<Hdf5Merger> merger(stage_->path(name));
   for (const auto [write, has_values] : request.steps) {
     try {
-      const std::string values =
-          fs::path(directory_of(stage_->target())) / write->file.stage / write->file.name;
+      std::string values;
+      if (has_values || is_marked_by_its_values(write->placement))
+        values = fs::path(directory_of(stage_->target())) / write->file.stage / write->file.name;
       try {
-        merger->add(write->placement, has_values ? values : "");
+        merger->add(write->placement, values);
       } catch (const Malformed& problem) {
         // Only that refusal is sure to have changed nothing.
         if (!std::string_view(problem.what()).ends_with("a broken link")) throw;
         merger.emplace(stage_->path(name));  // The library may still have the file open.
-        if (!old_ || !add_from_beside(*stage_, name, write->placement, has_values ? values : ""))
-          throw;
+        if (!old_ || !add_from_beside(*stage_, name, write->placement, values)) throw;
       }
     } catch (const Malformed& problem) {
       throw RefusedWrite(fmt::format("cannot write {}: {}", write->shown, problem.what()),

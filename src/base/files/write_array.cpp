@@ -28,6 +28,7 @@ void write_and_publish(const Location& location, const Declared& array, DraftOpt
   try {
     options.instead = stage.path(write.file.name);
     options.durability = Durability::cached;
+    options.old = Location{location.path};
     options.placement = &write.placement;
     Draft draft(location, array, options);
     fill(draft.address());
@@ -43,10 +44,10 @@ void write_and_publish(const Location& location, const Declared& array, DraftOpt
   tidy_up();
 }
 
-void write_array(const Location& location, const Declared& array, const std::byte* elements) {
+void write_array(const Location& location, const Declared& array, const std::byte* elements,
+                 DraftOptions options) {
   const std::int64_t count = volume(array.shape);
   const bool is_list = lists_entries(format_of(location));
-  DraftOptions options;
   if (is_list)
     visit_nonzeros(array, 0, count, elements,
                    [&](const Entries& entries) { options.entries += entries.size(); });

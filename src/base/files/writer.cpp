@@ -9,8 +9,9 @@
 #include "base/errors.h"
 #include "base/files/hdf5.h"
 #include "base/files/npy.h"
+#include "base/files/old_contents.h"
 #include "base/files/raw.h"
-#include "base/files/segy.h"
+#include "base/files/segy_writer.h"
 #include "base/files/sparse_draft.h"
 #include "base/files/table_writer.h"
 #include "base/files/temporary.h"
@@ -36,10 +37,10 @@ std::uint64_t kernel_id() {
 void expect_writable(const Location& location, const Declared& array) {
   const Format format = format_of(location);
   if (format == Format::raw) return expect_writable(RawLayout(location.dataset), array);
+  if (format == Format::segy) return SegyWriter::expect_writable(array, location.dataset);
   if (!location.dataset.empty() && format != Format::hdf5)
     throw Malformed("only an HDF5 file can be given a dataset's name");
   if (format == Format::table) expect_fit_for_table(array);
-  if (format == Format::segy) SegyWriter::expect_writable(array);
   if (lists_entries(format)) SparseDraft::expect_writable(array);
 }
 
@@ -67,7 +68,7 @@ std::int64_t start_file(const Temporary& draft, const Location& location, const 
     return 0;
   }
   if (format == Format::segy) {
-    SegyWriter(array).start(path_to(draft.file()));
+    SegyWriter(array, location.dataset).start(draft.file());
     return 0;
   }
   const std::string header = npy_header(array.element, array.shape);
@@ -88,6 +89,8 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
   if (options_.instead.empty()) options_.instead = location_.path;
   naming(location_, [&] {
     expect_writable(location_, array_);
+    if (options_.old) expect_no_other_arrays(location_, *options_.old);
+    if (options_.old && options_.is_update) expect_whole_update(location_, array_, *options_.old);
     file_ = std::make_unique<Temporary>(options_.instead, temporary_options(location_, options_));
     address_.data_offset = start_file(*file_, location_, array_, options_);
   });
@@ -102,6 +105,21 @@ Draft::~Draft() = default;
 
 void Draft::publish() {
   const Format format = format_of(location_);
+  const bool takes_from_old =
+      format == Format::segy || (format == Format::hdf5 && options_.is_read_back);
+  const std::optional<InputFile> old =
+      takes_from_old && options_.old ? open_old(*options_.old) : std::nullopt;
+  if (old && format == Format::hdf5)
+    mark_as_if_merged(file_->path(), address_.data_offset, location_, array_, *options_.old);
+  if (old && format == Format::segy &&
+      SegyWriter(array_, location_.dataset).keeps_headers_of(*old)) {
+    Temporary finished(options_.instead, temporary_options(location_, options_));
+    naming(location_, [&] {
+      SegyWriter(array_, location_.dataset)
+          .copy_under_headers(open_draft(file_->path(), O_RDONLY), *old, finished.file());
+    });
+    return finished.publish();
+  }
   if (!lists_entries(format) && format != Format::table) return file_->publish();
   const FileDescriptor entries = open_draft(file_->path(), O_RDONLY);
   Temporary finished(options_.instead, temporary_options(location_, options_));
@@ -173,7 +191,8 @@ void Writer::write_entries(std::int64_t first, const Entries& entries) {
 }
 
 void Writer::finish() {
-  if (format_ == Format::segy) SegyWriter(array_).write_trace_headers(file_, share_);
+  if (format_ == Format::segy)
+    SegyWriter(array_, location_.dataset).write_trace_headers(file_, share_);
   if (!is_beside_maker_) file_.sync();
   // A network file system sends what it has cached, and reports errors, when a file is closed.
   if (::close(file_.release()) < 0) throw_errno("cannot write " + location_.path);

@@ -44,6 +44,11 @@ struct DraftOptions {
   std::vector<Piece> pieces;
   /// See Temporary.
   std::string permissions_of;
+  /// The file that the output will replace or be added to, if it can be seen from here. It need not
+  /// exist. What it holds beside the array is kept, or the draft is refused (old_contents.h).
+  std::optional<Location> old;
+  bool is_update = false;     // The program has read that file.
+  bool is_read_back = false;  // The program may read this draft in place of the published file.
 };
 
 /// Throws a UserError if the output's format can hold no such array, whatever its extents.
@@ -108,6 +113,7 @@ class Writer {
 
 /// Does all of that for an array that one process holds, packed in row-major order, and replaces
 /// the user's file at once (publisher.h).
-void write_array(const Location& location, const Declared& array, const std::byte* elements);
+void write_array(const Location& location, const Declared& array, const std::byte* elements,
+                 DraftOptions options = {});
 
 }  // namespace tessel::files

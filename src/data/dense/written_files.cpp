@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <ranges>
 
 #include "base/encoding.h"
 #include "base/errors.h"
@@ -12,9 +11,9 @@
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_turn.h"
 #include "base/files/lender.h"
+#include "base/files/old_contents.h"
 #include "base/files/paths.h"
 #include "base/files/replacing.h"
-#include "base/files/signatures.h"
 #include "base/files/stage.h"
 #include "base/job/outlet.h"
 
@@ -24,14 +23,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kPageWrites = 256;
-
-std::string full_name(const std::string& dataset) {
-  return (fs::path("/") / dataset).lexically_normal();
-}
-
-std::string dataset_meant_by(const files::Location& location) {
-  return full_name(location.meant_dataset());
-}
 
 }  // namespace
 
@@ -91,6 +82,7 @@ void WrittenFiles::index(std::size_t place) {
   File& file = files_[entry_of(write.file.path)];
   file.path = write.file.path;
   file.latest[write.dataset] = place;
+  table_.add(write.file.path, write.dataset, write.number);
   file.waits |= write.waits;
   if (!write.base.empty()) file.base = write.base;
   writes_ = std::max(writes_, write.number);
@@ -117,6 +109,7 @@ void WrittenFiles::identify_if_lent(const std::string& path) {
   if (inputs_.identities.empty()) {
     for (const job::Output& write : list_) identify(write.file.path);
     files_.clear();
+    table_.clear();
     for (std::size_t place = 0; place < list_.size(); ++place) index(place);
   }
   identify(path);
@@ -129,14 +122,7 @@ std::string WrittenFiles::entry_of(const std::string& path) const {
 }
 
 bool WrittenFiles::has_written(const std::string& path) const {
-  return !files_.empty() && files_.contains(entry_of(path));
-}
-
-std::int64_t WrittenFiles::last_write_to(const files::Location& location) const {
-  if (!has_written(location.path)) return 0;
-  const auto& latest = files_.at(entry_of(location.path)).latest;
-  const auto write = latest.find(latest.contains("") ? "" : dataset_meant_by(location));
-  return write == latest.end() ? 0 : list_[write->second].number;
+  return table_.find(path) != nullptr;
 }
 
 std::string WrittenFiles::private_path(const job::StagedFile& file) {
@@ -144,16 +130,23 @@ std::string WrittenFiles::private_path(const job::StagedFile& file) {
   return folder_->path() / file.name;
 }
 
-std::optional<files::Location> WrittenFiles::begin_read(const files::Location& location) {
-  if (!has_written(location.path)) identify_if_lent(location.path);
-  if (!has_written(location.path)) return std::nullopt;
+files::WriteTable::Meant WrittenFiles::meant_by(const files::Location& as_output,
+                                                const files::Location& as_input) {
+  // A resident job's caller may have removed what it wrote.
+  if (is_resident_ && files::stamp_of(as_output.path).value == 0) return {.location = as_input};
+  if (!has_written(as_output.path) && !has_written(as_input.path)) identify_if_lent(as_input.path);
+  const files::WriteTable::Meant meant = table_.meant_by(as_output, as_input);
+  table_.expect_found(meant);
+  return meant;
+}
+
+files::Location WrittenFiles::begin_read(const files::WriteTable::Meant& meant) {
+  const files::Location& location = meant.location;
   if (is_resident_) return location;
   const File& file = files_.at(entry_of(location.path));
   const job::Output* write =
-      file.latest.contains("") ? &list_[file.latest.at("")] : choose_dataset(file, location);
-  if (!write) return std::nullopt;
+      &list_[file.latest.at(file.latest.contains("") ? "" : location.named_dataset())];
   files::Location own = location;
-  if (!write->dataset.empty()) own.name_dataset(write->dataset);
   if (write->is_kept) {
     own.path = find_intact(*write);
   } else if (host_.outlet() || write->number <= restored_writes_) {
@@ -168,37 +161,6 @@ std::optional<files::Location> WrittenFiles::begin_read(const files::Location& l
     own.path = stage->path(write->file.name);  // On one machine it is there or published.
   }
   return own;
-}
-
-/// The write that the reading would find if all were merged into the file. Null if the dataset is
-/// one that the file had already.
-const job::Output* WrittenFiles::choose_dataset(const File& file,
-                                                const files::Location& location) const {
-  const std::string name = dataset_meant_by(location);
-  const auto own = file.latest.find(name);
-  const job::Output* chosen = own == file.latest.end() ? nullptr : &list_[own->second];
-  if (chosen && (!file.waits || file.latest.size() == 1)) return chosen;
-
-  std::vector<std::string> names{name};
-  for (const auto& [dataset, place] : file.latest) names.push_back(dataset);
-  // Links in the file may give it other names.
-  if (status_if_present(file.path))
-    names = files::aliases_among({file.path, name}, names);
-  else if (file.waits && is_lent(location.path))
-    names = host_.lender()->aliases_among({location.path, name}, names);
-  else
-    names.clear();
-  for (const std::string& alias : names) {
-    if (!file.latest.contains(alias)) continue;
-    const job::Output& write = list_[file.latest.at(alias)];
-    if (!chosen || chosen->number < write.number) chosen = &write;
-  }
-  if (chosen || !names.empty()) return chosen;
-  if (location.dataset.empty() && location.is_own_file && file.latest.size() == 1)
-    return &list_[file.latest.begin()->second];
-  throw UserError(
-      fmt::format("cannot read {}: it has no dataset {}. The job has written {}", location.path,
-                  name, fmt::join(file.latest | std::views::keys | std::views::take(20), ", ")));
 }
 
 /// It is hashed once by these workers, and again if its stamp changes.
@@ -229,15 +191,24 @@ std::string WrittenFiles::find_intact(const job::Output& write) {
                        ". Put that back, or add --accept-older to compute it again");
 }
 
+/// Of the file that a write to this input would replace, which is the submitter's if it has one.
+std::uint64_t WrittenFiles::stamp_for_publisher(const files::Location& location) const {
+  const std::string& path = location.path;
+  if (is_lent(path)) return host_.lender()->lasting_stamp(path);
+  const std::optional<struct stat> status = status_if_present(path);
+  if (status && !job_.submitter.addresses.empty() && host_.lender()->has_other_copy({.path = path}))
+    return host_.lender()->lasting_stamp(path);
+  return status ? files::lasting_stamp(*status) : 0;
+}
+
 void WrittenFiles::note_input(const files::Location& location) {
-  if (is_resident_) return;
   const std::string entry = entry_of(location.path);
   read_.insert(entry);
-  if (const auto status = host_.saves() ? std::nullopt : status_if_present(location.path))
-    inputs_.stamps[{entry, ""}] = inputs_.stamps[{entry, dataset_meant_by(location)}] =
-        files::lasting_stamp(*status);
+  if (is_resident_) return;
+  if (const std::uint64_t stamp = host_.saves() ? 0 : stamp_for_publisher(location))
+    inputs_.stamps[{entry, ""}] =
+        inputs_.stamps[{entry, files::full_name(location.meant_dataset())}] = stamp;
   inputs_.paths.insert(location.path);
-  if (!files::has_known_ending(location.path)) return;
   const std::string text = to_string(location) + ":" + location.name;
   if (hdf5_inputs_.emplace(text, location).second) unfollowed_.push_back(text);
   // That starts a process, which a job that only reads can do without.
@@ -279,13 +250,17 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
       .iteration = iteration,
       .number = writes_ + 1};
   if (files::format_of(location) == files::Format::hdf5)
-    write_.dataset = full_name(files::dataset_to_write(location, declared));
+    write_.dataset = files::full_name(files::dataset_to_write(location, declared));
   if (file && file->latest.contains("") != write_.dataset.empty())
     throw UserError(
         fmt::format("cannot write {}: it is {}, which the job has written in another format",
                     location.path, path));
   if (file && file->latest.contains(write_.dataset))
     write_.revision = list_[file->latest.at(write_.dataset)].revision + 1;
+  if (files::format_of(location) == files::Format::npz) {
+    write_.placement = location.name;
+    if (file) files::expect_one_array_in_npz(location, list_[file->latest.at("")].placement);
+  }
   if (!is_resident_) {
     // A read could otherwise find the other datasets of an HDF5 file before a merge, or after it.
     const bool may_read_the_rest = !file && readers.may_read && !write_.dataset.empty() &&
@@ -297,13 +272,12 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
     if (file && write_.is_kept) write_.iteration += leeway;
   }
 
+  if (const auto read = inputs_.stamps.find({entry, write_.dataset}); read != inputs_.stamps.end())
+    write_.input_stamp = read->second;
+
   folder_.reset();
   if (!host_.outlet() || host_.outlet()->shares_stage(write_.file)) {
     files::expect_allowed_output(location.path);
-    if (!file) files::expect_no_netcdf_3(location);
-    if (const auto read = inputs_.stamps.find({entry, write_.dataset});
-        read != inputs_.stamps.end())
-      write_.input_stamp = read->second;
     if (!host_.outlet()) host_.drafts_in(directory_of(entry));
     path_ = files::Stage::make(write_.file).path(write_.file.name);
   } else {
@@ -314,7 +288,19 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
   // On one machine only the publisher's sync matters.
   return {.instead = path_,
           .durability = host_.outlet() && is_shared() ? Durability::synced : Durability::cached,
-          .placement = &write_.placement};
+          .placement = &write_.placement,
+          .old = old_file(entry),
+          .is_update = read_.contains(entry),
+          .is_read_back = write_.is_kept};
+}
+
+/// What the current write replaces, if that can be seen from here.
+std::optional<files::Location> WrittenFiles::old_file(const std::string& entry) const {
+  files::Location old{write_.file.path};
+  if (!is_shared() && !read_.contains(entry) && !write_.is_kept) return std::nullopt;
+  if (!is_shared() && is_lent(old.path))
+    old.loan = host_.lender()->open(old, host_.lender()->stamp_of(old.path).bytes);
+  return old;
 }
 
 /// The submitter need not have a copy of an input, but its other datasets must be kept.

@@ -12,6 +12,7 @@
 #include "base/fields.h"
 #include "base/files/relocation.h"
 #include "base/files/temporary.h"
+#include "base/files/write_table.h"
 #include "base/files/writer.h"
 #include "base/job/host.h"
 
@@ -55,6 +56,7 @@ class WrittenFiles {
   /// A `resident` job's caller has each file as soon as it is written.
   WrittenFiles(const job::Job& job, job::Host& host)
       : job_(job), host_(host), is_resident_(host.caller()) {}
+  WrittenFiles(const WrittenFiles&) = delete;
 
   const Inputs& inputs() const { return inputs_; }
   const std::vector<Page>& snapshot();
@@ -67,9 +69,14 @@ class WrittenFiles {
   bool has_written(const std::string& path) const;
   /// How many writes there have been, and the number of the last to that file or dataset, or 0.
   std::int64_t writes() const { return writes_; }
-  std::int64_t last_write_to(const files::Location& location) const;
-  /// Where to read what the job wrote there, until `end_read`. Nothing if it is an input.
-  std::optional<files::Location> begin_read(const files::Location& location);
+  std::int64_t last_write_to(const files::Location& location) const {
+    return table_.last_write_to(location);
+  }
+  /// As in WriteTable, but it throws for a dataset that is missing.
+  files::WriteTable::Meant meant_by(const files::Location& as_output,
+                                    const files::Location& as_input);
+  /// Where to read such a write, until `end_read`.
+  files::Location begin_read(const files::WriteTable::Meant& meant);
   void end_read() { folder_.reset(); }
   void note_input(const files::Location& location);
 
@@ -105,10 +112,11 @@ class WrittenFiles {
   void identify_if_lent(const std::string& path);
   std::string entry_of(const std::string& path) const;
   void follow_links();
+  std::uint64_t stamp_for_publisher(const files::Location& location) const;
   std::string deliver_base();
   void record_write(bool is_delivered);
   void index(std::size_t place);
-  const job::Output* choose_dataset(const File& file, const files::Location& location) const;
+  std::optional<files::Location> old_file(const std::string& entry) const;
   std::string find_intact(const job::Output& write);
   bool is_intact(const job::Output& write, const std::string& path);
   std::string private_path(const job::StagedFile& file);
@@ -124,6 +132,8 @@ class WrittenFiles {
   std::set<std::size_t> changed_pages_;
   std::int64_t writes_ = 0, writes_in_snapshot_ = 0, restored_writes_ = 0;
 
+  files::WriteTable table_{job_.submitter.addresses.empty() ? nullptr : host_.lender(),
+                           [this](const std::string& path) { return entry_of(path); }};
   // By `entry_of`.
   std::map<std::string, File> files_;
   std::set<std::string> read_;

@@ -59,15 +59,15 @@ void Interpreter::run_members(const tree::Loop& loop) {
 }
 
 void Interpreter::note_write(const files::Location& location) {
-  if (!members_writes_.empty()) last_writes_[files::place_of(location)] = writes_;
-  written_.add(location.path, ++writes_);
+  table_.add(location.path, files::part_written(location), ++writes_);
+  written_.add(location.path, writes_);
 }
 
 void Interpreter::refuse_other_members_file(const files::Location& location) const {
   if (members_writes_.empty()) return;
-  const auto write = last_writes_.find(files::place_of(location));
+  const std::int64_t write = table_.last_write_to(location);
   for (const auto& [first, end] : members_writes_)
-    if (write != last_writes_.end() && first <= write->second && write->second < end)
+    if (first < write && write <= end)
       throw UserError(tree::reads_other_members_file(to_string(location)));
 }
 

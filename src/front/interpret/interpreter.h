@@ -10,6 +10,7 @@
 
 #include "base/files/lists.h"
 #include "base/files/shapes.h"
+#include "base/files/write_table.h"
 #include "front/interpret/array.h"
 #include "front/interpret/externs.h"
 #include "front/interpret/interpret.h"
@@ -161,10 +162,12 @@ class Interpreter {
     std::int64_t first = 0, end = 0;
   };
   std::vector<Writes> members_writes_;
-  std::map<std::string, std::int64_t> last_writes_;  // By `files::place_of`.
+  files::WriteTable table_;
+  std::set<std::string> read_;                   // The inputs, by `files::entry_of`.
+  std::map<std::string, std::string> matrices_;  // The array in each .npz file, likewise.
   std::int64_t writes_ = 0;
 
-  files::WrittenNames written_{settings_.output_directory};
+  files::WrittenNames written_{settings_.output_directory, settings_.input_directory};
   std::map<std::string, files::Names> listings_, lines_;  // By pattern, and by path.
   files::Lists lists_{folder()};
 };

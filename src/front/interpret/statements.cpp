@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/files/old_contents.h"
 #include "base/files/paths.h"
 #include "base/files/reader.h"
 #include "base/files/writer.h"
@@ -162,13 +163,18 @@ Flow Interpreter::run(const tree::Print& stmt, Span) {
 Flow Interpreter::run(const tree::Fail& stmt, Span span) { fail(span, show(stmt.text)); }
 
 files::Location Interpreter::input_location(const tree::File& file) {
-  if (!file.name.empty())
-    return files::find_input(file.name, settings_.input_directory, settings_.bindings);
-  files::Location location = files::locate(show(file.path), settings_.output_directory);
-  refuse_other_members_file(files::for_array(location, file.subject));
-  if (!std::ranges::count(outcome_.outputs, files::entry_of(location.path), files::entry_of))
-    location = files::locate(show(file.path), settings_.input_directory);
-  return files::for_array(location, file.subject);
+  const std::string path = show(file.path);
+  const auto from = [&](const std::string& directory) {
+    return file.name.empty()
+               ? files::for_array(files::locate(path, directory), file.subject)
+               : files::find_input(file.name, settings_.input_directory, settings_.bindings);
+  };
+  const auto meant =
+      table_.meant_by(from(settings_.output_directory), from(settings_.input_directory));
+  table_.expect_found(meant);
+  refuse_other_members_file(meant.location);
+  if (meant.write == 0) read_.insert(files::entry_of(meant.location.path));
+  return meant.location;
 }
 
 files::Declared Interpreter::describe(tree::ArrayId id, files::Shape shape) const {
@@ -263,8 +269,11 @@ Flow Interpreter::run(const tree::Write& stmt, Span) {
           ? files::for_array(files::locate(show(stmt.file.path), settings_.output_directory),
                              stmt.file.subject)
           : files::place_output(stmt.file.name, settings_.output_directory, settings_.bindings);
+  const std::string entry = files::entry_of(location.path);
+  if (files::format_of(location) == files::Format::npz)
+    files::expect_one_array_in_npz(location, std::exchange(matrices_[entry], location.name));
   files::write_array(location, describe(stmt.array, shape_of(source.region)),
-                     source.elements.data());
+                     source.elements.data(), {.is_update = read_.contains(entry)});
   outcome_.outputs.push_back(location.path);
   note_write(location);
   return Flow::next;

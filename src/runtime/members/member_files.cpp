@@ -10,12 +10,29 @@ namespace tessel::runtime::members {
 
 void MemberFiles::begin_member(std::int64_t member) {
   member_ = member;
+  own_.reset();
   folder_.reset();
 }
 
-FileToRead MemberFiles::choose(Question question, const files::Location& as_output) {
-  if (const Wrote* const write = own_write(as_output)) return read_back(*write, as_output);
+FileToRead MemberFiles::choose(Question question, const files::Location& as_output,
+                               const files::Location& as_input) {
+  using Kind = files::WriteTable::Meant::Kind;
+  files::WriteTable::Meant meant = own().table.meant_by(as_output, as_input);
+  const auto own_write = [&] {
+    return read_back(std::get<Wrote>(events_[meant.write - 1]), meant.location);
+  };
+  if (meant.kind == Kind::named) return own_write();
   const Answer answer = ask_(std::move(question));
+  // The job may have written the dataset itself, or company for the member's only one.
+  const std::string jobs = answer.file.is_input ? "" : answer.file.location.named_dataset();
+  if (meant.kind == Kind::lone) {
+    if (answer.error.empty() && (jobs.empty() || jobs == meant.location.named_dataset()))
+      return own_write();
+    meant.kind = Kind::missing;
+    meant.location.name_dataset("");
+  }
+  if (files::file_name_of(jobs) != files::file_name_of(as_output.meant_dataset()))
+    own().table.expect_found(meant);
   Opened opened{member_, as_output};
   if (!answer.file.is_input) opened.location.name_dataset(answer.file.location.named_dataset());
   events_.emplace_back(std::move(opened));
@@ -34,35 +51,22 @@ files::Found MemberFiles::search(const files::Search& search) {
   return {files::united(names, written().find(search.pattern, 0, moment.back())), moment};
 }
 
-files::WrittenNames MemberFiles::written() const {
-  files::WrittenNames names(worker_.job.output_directory);
-  for (std::int64_t i = 0; i < events(); ++i)
-    if (const auto* write = std::get_if<Wrote>(&events_[i])) names.add(write->location.path, i + 1);
-  return names;
+const MemberFiles::Own& MemberFiles::own() {
+  const job::Job& job = worker_.job;
+  if (!own_)
+    own_ = Own{files::WriteTable(job.submitter.addresses.empty() ? nullptr : worker_.host.lender()),
+               files::WrittenNames(job.output_directory, job.input_directory)};
+  while (own_->events < events()) {
+    const auto* write = std::get_if<Wrote>(&events_[own_->events++]);
+    if (!write) continue;
+    own_->table.add(write->location.path, files::part_written(write->location), own_->events);
+    own_->names.add(write->location.path, own_->events);
+  }
+  return *own_;
 }
 
 void MemberFiles::write(Wrote write) {
   if (worker_.team.rank() == 0) events_.emplace_back(std::move(write));
-}
-
-bool MemberFiles::has_written(const files::Location& location, std::int64_t earlier_events) const {
-  return std::any_of(events_.begin() + earlier_events, events_.end(), [&](const Event& event) {
-    const auto* write = std::get_if<Wrote>(&event);
-    return write && files::place_of(write->location) == files::place_of(location);
-  });
-}
-
-/// The only dataset of a new HDF5 file will do, whatever its name.
-const Wrote* MemberFiles::own_write(const files::Location& location) const {
-  const std::string entry = files::entry_of(location.path), place = files::place_of(location);
-  std::map<std::string, const Wrote*> latest;
-  for (const Event& event : events_)
-    if (const auto* write = std::get_if<Wrote>(&event);
-        write && files::entry_of(write->location.path) == entry)
-      latest[files::place_of(write->location)] = write;
-  if (latest.size() == 1 && location.dataset.empty() && location.is_own_file)
-    return latest.begin()->second;
-  return latest[place];
 }
 
 FileToRead MemberFiles::read_back(const Wrote& write, files::Location location) {
@@ -74,10 +78,11 @@ FileToRead MemberFiles::read_back(const Wrote& write, files::Location location) 
   TeamOfOne alone;
   dense::ArrayFiles writer(alone.team);
   Instance instance = instance_to_write(alone.team, write.values, write.region, array.element);
+  const files::DraftOptions options{.old = files::Location{location.path}, .is_read_back = true};
   if (instance.is_sparse())
-    sparse::write_entries(writer, copy, declared, instance.sparse->sorted(alone.team), {});
+    sparse::write_entries(writer, copy, declared, instance.sparse->sorted(alone.team), options);
   else
-    writer.write(copy, declared, *instance.dense);
+    writer.write(copy, declared, *instance.dense, options);
   const std::string asked = std::exchange(location.path, copy.path);
   return {location, false, "", asked};
 }

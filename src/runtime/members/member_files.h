@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/files/temporary.h"
+#include "base/files/write_table.h"
 #include "runtime/members/contribution.h"
 
 namespace tessel::runtime::members {
@@ -18,27 +19,37 @@ class MemberFiles {
 
   void begin_member(std::int64_t member);
 
-  /// `as_output` is what the path would mean to a write.
-  FileToRead choose(Question question, const files::Location& as_output);
+  /// The locations are as in `WriteTable::meant_by`.
+  FileToRead choose(Question question, const files::Location& as_output,
+                    const files::Location& as_input);
   /// Among the job's files, and the member's own.
   files::Found search(const files::Search& search);
   void write(Wrote write);
 
   /// For an `each` inside the member: whether it has written there after so many events.
   std::int64_t events() const { return std::ssize(events_); }
-  files::WrittenNames written() const;
-  bool has_written(const files::Location& location, std::int64_t earlier_events) const;
+  const files::WrittenNames& written() { return own().names; }
+  bool has_written(const files::Location& location, std::int64_t earlier_events) {
+    return own().table.last_write_to(location) > earlier_events;
+  }
 
   std::string unread_input;  // As in Failed.
 
  private:
-  const Wrote* own_write(const files::Location& location) const;
+  /// The member's writes among so many events. Each has its event's place for a number, from 1.
+  struct Own {
+    files::WriteTable table;
+    files::WrittenNames names;
+    std::int64_t events = 0;
+  };
+  const Own& own();
   FileToRead read_back(const Wrote& write, files::Location location);
 
   Worker& worker_;
   std::vector<Event>& events_;  // Of the member that is running.
   Ask ask_;
   std::int64_t member_ = 0;
+  std::optional<Own> own_;
   std::optional<files::PrivateFolder> folder_;
 };
 

@@ -11,10 +11,12 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/files/audience.h"
+#include "base/files/old_contents.h"
 #include "base/files/paths.h"
 #include "base/files/reader.h"
 #include "base/files/replacing.h"
 #include "base/files/signatures.h"
+#include "base/files/write_table.h"
 #include "base/files/writer.h"
 #include "base/types/values.h"
 #include "front/tree/walk.h"
@@ -89,6 +91,77 @@ std::set<std::string> strings_of(const tree::Program& program, const job::Job& j
   return strings;
 }
 
+/// `--bind model=start.npy --output results` asks for the output in two places.
+void require_clear_bindings(const tree::Program& program, const job::Job& job) {
+  const auto is_in_output_directory = [&](const std::string& path) {
+    const std::filesystem::path directory = job.output_directory;
+    return files::entry_of(path) == files::entry_of(directory / files::file_name_of(path));
+  };
+  const std::set<std::string> inputs = names_of<tree::Read>(program);
+  for (const std::string& name : names_of<tree::Write>(program)) {
+    if (!inputs.contains(name) || !job.bindings.contains(name) ||
+        job.bindings.contains("input:" + name) || job.bindings.contains("output:" + name))
+      continue;
+    const std::string& path = job.bindings.at(name);
+    if (is_in_output_directory(name) || is_in_output_directory(files::locate(path).path)) continue;
+    throw UserError(fmt::format(
+        "`{0}` is both an input and an output, so --bind would replace {1} in spite of --output. "
+        "Write --bind input:{0}=PATH, and to replace that file add --bind output:{0}=PATH",
+        name, path));
+  }
+}
+
+/// A table gives way to a file that was converted from it. A file that is older than the table was
+/// not, and nor was the program's own output.
+void require_no_hidden_inputs(const tree::Program& program, const job::Job& job) {
+  const std::set<std::string> outputs = names_of<tree::Write>(program);
+  for (const std::string& name : names_of<tree::Read>(program)) {
+    if (files::bound_input(job.bindings, name)) continue;
+    const std::vector<std::string> found = files::files_named(name, job.input_directory);
+    if (found.size() != 1) continue;
+    const bool is_output =
+        outputs.contains(name) &&
+        files::entry_of(found[0]) ==
+            files::entry_of(files::place_output(name, job.output_directory, job.bindings).path);
+    for (const std::string& hidden : files::lesser_files_named(name, job.input_directory)) {
+      std::error_code ignored;
+      const bool is_older = std::filesystem::last_write_time(found[0], ignored) <
+                            std::filesystem::last_write_time(hidden, ignored);
+      if (hidden == found[0] || !(is_output || is_older)) continue;
+      throw UserError(
+          fmt::format("the input `{0}` could be {1} or {2}, which {3}. Remove one, or choose with "
+                      "--bind input:{0}=PATH",
+                      name, hidden, found[0], is_output ? "is this program's output" : "is older"));
+    }
+  }
+}
+
+/// Of those whose paths are known.
+void require_a_place_for_each_output(const tree::Program& program, const job::Job& job) {
+  std::map<std::string, std::string> names;  // By place.
+  for (const std::string& name : names_of<tree::Write>(program)) {
+    const files::Location output = files::place_output(name, job.output_directory, job.bindings);
+    const std::string other =
+        std::exchange(names[files::entry_of(output.path) + files::part_written(output)], name);
+    if (!other.empty())
+      throw UserError(
+          fmt::format("cannot write {}: the output `{}` would take the place of `{}`. Give each a "
+                      "place of its own",
+                      to_string(output), name, other));
+  }
+  for (const tree::Stmt& statement : program.main) {
+    const auto* write = std::get_if<tree::Write>(&statement.node);
+    if (!write || write->file.path.size() != 1 || write->file.path[0].value) continue;
+    const files::Location output = files::for_array(
+        files::locate(write->file.path[0].literal, job.output_directory), write->file.subject);
+    if (files::format_of(output) != files::Format::npz) continue;
+    tree::for_each_node<tree::Write>(program, [&](const tree::Write& other, Span) {
+      if (other.file.path.size() == 1 && other.file.path[0].literal == write->file.path[0].literal)
+        files::expect_one_array_in_npz(files::for_array(output, other.file.subject), output.name);
+    });
+  }
+}
+
 }  // namespace
 
 std::set<std::string> input_names(const tree::Program& program) {
@@ -122,6 +195,9 @@ void require_writable_outputs(const tree::Program& program, const std::string& d
 }
 
 void require_replaceable_outputs(const tree::Program& program, const job::Job& job) {
+  require_clear_bindings(program, job);
+  require_no_hidden_inputs(program, job);
+  require_a_place_for_each_output(program, job);
   for (const tree::Stmt& statement : program.main) {
     const auto* write = std::get_if<tree::Write>(&statement.node);
     if (!write) continue;
@@ -134,7 +210,7 @@ void require_replaceable_outputs(const tree::Program& program, const job::Job& j
     const tree::Array& array = program.arrays[write->array];
     files::expect_format_to_hold(output, array.element, array.rank);
     if (!is_named || !job.pieces) files::expect_allowed_output(output.path);
-    files::expect_no_netcdf_3(output);
+    files::expect_no_other_arrays(output, {output.path});
   }
 }
 
@@ -152,6 +228,32 @@ std::set<std::string> known_output_places(const tree::Program& program,
   return places;
 }
 
+std::set<std::string> known_input_paths(const tree::Program& program, const job::Job& job) {
+  std::set<std::string> paths;
+  const auto add = [&](const std::string& path) { paths.insert(path); };
+  tree::for_each_node<tree::Read>(program, [&](const tree::Read& read, Span) {
+    const tree::File& file = read.file;
+    if (file.name.empty()) {
+      const tree::TextPiece& first = file.path[0];
+      const bool has_string = first.value && first.value->type.kind == Type::Kind::string;
+      for (const std::string& value : has_string ? strings_of(program, job) : std::set{""s}) {
+        const std::string start = files::locate(first.literal + value, job.input_directory).path;
+        add(start);
+        if (first.value) add(directory_of(start));
+        if (has_string && file.path.size() > 1)
+          add(directory_of(
+              files::locate(first.literal + value + file.path[1].literal, job.input_directory)
+                  .path));
+      }
+    } else if (const auto bound = files::bound_input(job.bindings, file.name)) {
+      add(files::locate(*bound).path);
+    } else {
+      std::ranges::for_each(files::files_named(file.name, job.input_directory), add);
+    }
+  });
+  return paths;
+}
+
 job::Guests guests_of_files(const tree::Program& program, const job::Job& job) {
   job::Guests all;
   const auto add = [&](const std::string& path) {
@@ -162,22 +264,7 @@ job::Guests guests_of_files(const tree::Program& program, const job::Job& job) {
     all[function.library];  // One that is only on the machines has none.
     add(function.library);
   }
-  tree::for_each_node<tree::Read>(program, [&](const tree::Read& read, Span) {
-    const tree::File& file = read.file;
-    if (file.name.empty()) {
-      const tree::TextPiece& first = file.path[0];
-      const bool has_string = first.value && first.value->type.kind == Type::Kind::string;
-      for (const std::string& value : has_string ? strings_of(program, job) : std::set{""s}) {
-        const std::string start = files::locate(first.literal + value, job.input_directory).path;
-        add(start);
-        if (first.value) add(directory_of(start));
-      }
-    } else if (const auto bound = files::bound_input(job.bindings, file.name)) {
-      add(files::locate(*bound).path);
-    } else {
-      std::ranges::for_each(files::files_named(file.name, job.input_directory), add);
-    }
-  });
+  std::ranges::for_each(known_input_paths(program, job), add);
   return all;
 }
 

@@ -38,4 +38,7 @@ lower::FileFormats formats_of_files(const tree::Program& program,
                                     const std::string& input_directory,
                                     const files::Bindings& bindings);
 
+/// The program's inputs, or how their paths start, as far as that is known before it runs.
+std::set<std::string> known_input_paths(const tree::Program& program, const job::Job& job);
+
 }  // namespace tessel::cli

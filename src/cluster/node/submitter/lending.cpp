@@ -6,7 +6,9 @@
 
 #include "base/encoding.h"
 #include "base/files/audience.h"
+#include "base/files/file_server.h"
 #include "base/files/hdf5.h"
+#include "base/files/hdf5_turn.h"
 #include "base/files/paths.h"
 #include "base/files/reader.h"
 #include "base/files/segy.h"
@@ -109,8 +111,17 @@ std::vector<std::string> Borrower::files_named(const std::string& name) {
 }
 
 files::Stamp Borrower::stamp_of(const std::string& path) {
-  if (!is_lent(job_, path) || shares(directory_of(path))) return {};
+  // Only the submitter can tell where the name of a bound file ends, and its dataset begins.
+  const auto may_be_bound = [&](const auto& binding) {
+    return binding.second.starts_with(path + ":") && !files::input_format_by_ending(path);
+  };
+  if (!is_lent(job_, path) && std::ranges::none_of(job_.bindings, may_be_bound)) return {};
+  if (shares(directory_of(path))) return {};
   return ask<files::Stamp>(line_, {.verb = Verb::stamp_of, .location = {path}});
+}
+
+std::uint64_t Borrower::lasting_stamp(const std::string& path) {
+  return ask<std::uint64_t>(line_, {.verb = Verb::lasting_stamp, .location = {path}});
 }
 
 job::Input Borrower::input_at(const files::Location& location, files::Acquaintance acquaintance) {
@@ -198,6 +209,12 @@ Answer answer_about_input(const job::Job& job, const Heading& heading) {
     return answer_with(found);
   }
   if (heading.verb == Verb::identity_of) return answer_with(identity_here(path));
+  if (heading.verb == Verb::lasting_stamp) {
+    files::look_afresh(path);
+    const auto status = is_lent(job, path) ? status_if_present(path) : std::nullopt;
+    return answer_with(status ? files::lasting_stamp(*status) : 0);
+  }
+  if (heading.verb == Verb::stamp_of && !is_lent(job, path)) return answer_with(files::Stamp{});
   expect_lent(job, path);
   if (heading.verb == Verb::aliases_among)
     return answer_with(files::aliases_among({path, location.dataset}, heading.names));

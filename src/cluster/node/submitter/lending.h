@@ -29,6 +29,7 @@ class Borrower final : public files::Lender {
   job::Inputs known_listings() override;
   void note_listing(const job::Input& listing) override;
   files::Stamp stamp_of(const std::string& path) override;
+  std::uint64_t lasting_stamp(const std::string& path) override;
   job::Input input_at(const files::Location& location, files::Acquaintance acquaintance) override;
   std::uint64_t hash_of(const job::Input& input, files::Acquaintance acquaintance) override;
   bool has_other_copy(const job::Input& input) override;

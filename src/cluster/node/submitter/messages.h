@@ -31,6 +31,7 @@ struct Heading {
     checksum,
     cube_of_segy,
     read,  // Frames of files::Runs follow. Each is answered, and then its bytes are sent.
+    lasting_stamp,
   };
   Verb verb = Verb::put;
   job::StagedFile file;

@@ -35,7 +35,9 @@ std::vector<files::Stamp> stamps_of(const std::vector<std::string>& paths) {
 bool has_in_other_format(const job::Input& input) {
   return !input.called.empty() &&
          std::ranges::any_of(files::files_named(input.called, directory_of(input.path)),
-                             [](const std::string& path) { return stamp_here(path).value != 0; });
+                             [&](const std::string& path) {
+                               return path != input.path && stamp_here(path).value != 0;
+                             });
 }
 
 }  // namespace
@@ -62,7 +64,8 @@ std::uint64_t hash_here(const job::Input& input, const std::string& path,
 
 bool has_other_copy(const Heading& question) {
   const job::Input& input = question.input;
-  if (stamp_here(input.path).value == 0) return has_in_other_format(input);
+  if (has_in_other_format(input)) return true;
+  if (stamp_here(input.path).value == 0) return false;
   return !std::ranges::equal(stamps_of(files_of(input)), question.stamps, files::is_one_file);
 }
 

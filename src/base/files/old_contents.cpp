@@ -1,0 +1,114 @@
+#include "base/files/old_contents.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/errors.h"
+#include "base/files/audience.h"
+#include "base/files/fingerprint.h"
+#include "base/files/reader.h"
+#include "base/files/segy_writer.h"
+#include "base/files/signatures.h"
+#include "base/files/zip_archive.h"
+
+namespace tessel::files {
+namespace {
+
+[[noreturn]] void refuse(const Location& output, const std::string& why) {
+  throw UserError(fmt::format("cannot write {}: {}", output.path, why));
+}
+
+/// The members that are no part of a SciPy matrix.
+std::vector<std::string> named_arrays_in(InputFile file) try {
+  static constexpr std::string_view kOfMatrix[] = {"format",  "shape",    "data",    "row",
+                                                   "col",     "coords",   "indices", "indptr",
+                                                   "offsets", "_is_array"};
+  std::vector<std::string> names = ZipArchive(std::move(file)).members();
+  for (std::string& name : names)
+    if (name.ends_with(".npy")) name.resize(name.size() - 4);
+  if (std::ranges::count(names, "format") > 0)
+    std::erase_if(names,
+                  [](const std::string& name) { return std::ranges::count(kOfMatrix, name) > 0; });
+  return names;
+} catch (const Malformed&) {
+  return {};  // Nobody can read it.
+}
+
+}  // namespace
+
+std::optional<InputFile> open_old(const Location& old) {
+  if (old.loan) return InputFile(old.loan);
+  if (stamp_of(old.path).bytes == 0) return std::nullopt;
+  FileDescriptor file = open_input(old.path, O_RDONLY | O_NONBLOCK);
+  if (!file && !is_absence(errno)) throw_errno("cannot open " + old.path);
+  if (!file) return std::nullopt;
+  return file;
+}
+
+void expect_no_other_arrays(const Location& output, const Location& old) {
+  std::optional<InputFile> file = open_old(old);
+  if (!file) return;
+  std::string head(std::min<std::int64_t>(file->size(), 8), '\0');
+  file->read_at(0, std::as_writable_bytes(std::span(head)));
+  const Format format = format_of(output);
+  if (format == Format::hdf5 && head.starts_with("CDF"))
+    refuse(output, "it is NetCDF-3. Write to another file, or convert it with `nccopy -k nc4`");
+  if (format != Format::hdf5 && (head == "\x89HDF\r\n\x1a\n" || head.starts_with("MATLAB ")))
+    refuse(output,
+           "in spite of its name it is an HDF5 or MATLAB file, whose arrays would be lost. Write "
+           "to another file");
+  if (format != Format::npz) return;
+  if (const std::vector<std::string> names = named_arrays_in(std::move(*file)); !names.empty())
+    refuse(output,
+           fmt::format(
+               "it holds the arrays {}, which would be lost, since an .npz output is one sparse "
+               "matrix. Write to another file, or keep the arrays in an .h5 file",
+               fmt::join(names | std::views::take(20), ", ")));
+}
+
+void expect_whole_update(const Location& output, const Declared& array, const Location& old) {
+  const Format format = format_of(output);
+  if ((format != Format::table && format != Format::npy) || !open_old(old)) return;
+  const auto width = [&](const Element& element, const Shape& shape) {
+    return std::ssize(element.fields) *
+           (format == Format::table && shape.size() > 1 ? shape[1] : 1);
+  };
+  try {
+    const Description held = describe(old);
+    const bool is_one_row = format == Format::table && array.shape.size() == 1 &&
+                            held.shape.size() == 2 && held.shape == Shape{1, array.shape[0]};
+    if (is_one_row ||
+        width(held.element, held.shape) <= width(element_of(array.element), array.shape))
+      return;
+  } catch (const UserError&) {  // It has more than numbers.
+  }
+  refuse(output,
+         "the program has read only some of its columns, and the others would be lost. Write to "
+         "another file");
+}
+
+void expect_one_array_in_npz(const Location& output, const std::string& earlier) {
+  if (earlier.empty() || earlier == output.name) return;
+  refuse(output,
+         fmt::format(
+             "an .npz output is one sparse matrix, so `{}` would take the place of `{}`. Give each "
+             "a file of its own, or write both to an .h5 file",
+             output.name, earlier));
+}
+
+void expect_nothing_lost(const std::string& target, const std::string& shown,
+                         const FileDescriptor& candidate) {
+  if (!has_known_ending(shown)) return;
+  expect_no_other_arrays({shown}, {target});
+  const auto old = format_of({shown}) == Format::segy ? open_old({target}) : std::nullopt;
+  if (old && SegyWriter::has_others_headers(*old) &&
+      !SegyWriter::has_others_headers(FileDescriptor::open(path_to(candidate), O_RDONLY)))
+    refuse(
+        {shown},
+        "its headers would be lost, since the job's machines did not see the file. Move it away");
+}
+
+}  // namespace tessel::files

@@ -1,0 +1,30 @@
+// A write keeps all else that its file held, or is refused. HDF5 files are merged (hdf5_placing.h),
+// and SEG-Y keeps its headers (segy_writer.h). Any other file is replaced whole, so these throw a
+// UserError if that would lose something. `old` is the file that is there, if any, perhaps on loan.
+#pragma once
+
+#include <optional>
+
+#include "base/files/input_file.h"
+#include "base/files/location.h"
+#include "base/files/shapes.h"
+
+namespace tessel::files {
+
+/// Nothing unless it is a regular file that has contents, and may be read.
+std::optional<InputFile> open_old(const Location& old);
+
+/// Refuses a file of named arrays that the output cannot be added to, as from `numpy.savez`.
+void expect_no_other_arrays(const Location& output, const Location& old);
+
+/// For a file that the program has read. Refuses if it has columns or fields that the array lacks.
+void expect_whole_update(const Location& output, const Declared& array, const Location& old);
+
+/// `earlier` is the array that the job last wrote to that file, if that is known.
+void expect_one_array_in_npz(const Location& output, const std::string& earlier);
+
+/// For the publisher, which may be the first to see the old file.
+void expect_nothing_lost(const std::string& target, const std::string& shown,
+                         const FileDescriptor& candidate);
+
+}  // namespace tessel::files

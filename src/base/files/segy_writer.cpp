@@ -1,0 +1,241 @@
+#include "base/files/segy_writer.h"
+
+#include <fmt/core.h>
+#include <segyio/segy.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/errors.h"
+#include "base/files/raw.h"
+#include "base/files/segy.h"
+#include "base/scanner.h"
+
+namespace tessel::files {
+namespace {
+
+using Segy = std::unique_ptr<segy_file, decltype(&segy_close)>;
+
+constexpr std::int64_t kHeaderBytes = SegyTraces::kHeaderBytes, kLineBytes = 80;
+constexpr std::string_view kTitle = "WRITTEN BY TESSEL. SHAPE ";
+constexpr std::string_view kLegend = "INLINE AT BYTE 189, CROSSLINE AT 193.";
+/// Follows the legend in the outputs of 0.2.0, whose interval was made up.
+constexpr std::string_view kNominal = " NOMINAL SAMPLE INTERVAL";
+constexpr int kNominalInterval = 4000;
+
+float rounded(double sample) {
+  if (std::isinf(float(sample)) && !std::isinf(sample))
+    throw Malformed(fmt::format("SEG-Y holds float32, for which {} is too large", sample));
+  return float(sample);
+}
+
+int interval_in(const std::string& option) {
+  int interval = 0;
+  if (Scanner in{option};
+      !option.empty() && !(in.take("dt=") && in.take_number(interval) && in.at_end() &&
+                           interval > 0 && interval <= UINT16_MAX))
+    throw Malformed(
+        fmt::format("expected the sample interval, from dt=1 to dt={} microseconds, but found `{}`",
+                    UINT16_MAX, option));
+  return interval;
+}
+
+std::string bytes_at(const auto& file, std::int64_t offset, std::int64_t count) {
+  std::string bytes(count, '\0');
+  file.read_at(offset, std::as_writable_bytes(std::span(bytes)));
+  return bytes;
+}
+
+/// What a file says of itself, if Tessel has made its text header.
+struct Title {
+  explicit Title(const InputFile& file) : text(SEGY_TEXT_HEADER_SIZE + 1, '\0') {
+    const FileDescriptor head = file.descriptor(kHeaderBytes);
+    const Segy segy(segy_open(path_to(head).c_str(), "rb"), segy_close);
+    if (!segy || segy_read_textheader(segy.get(), text.data()))
+      throw_errno("cannot read " + file.name());
+    text.pop_back();
+    const std::string binary = bytes_at(file, SEGY_TEXT_HEADER_SIZE, SEGY_BINARY_HEADER_SIZE);
+    segy_get_bfield(binary.data(), SEGY_BIN_INTERVAL, &interval);
+    interval = std::uint16_t(interval);
+    if (const std::size_t at = text.find(kNominal); at != std::string::npos) {
+      text.replace(at, kNominal.size(), kNominal.size(), ' ');
+      is_nominal = interval == kNominalInterval;
+    }
+    const std::size_t at = text.find(kTitle);
+    Scanner in{std::string_view(text).substr(
+        at == std::string::npos ? text.size() : at + kTitle.size(), kLineBytes)};
+    for (std::int64_t extent = 0;
+         in.take(shape.empty() ? "(" : ",") && in.take_number(extent) && extent > 0;)
+      shape.push_back(extent);
+  }
+
+  std::string text;
+  Shape shape;
+  std::int32_t interval = 0;
+  bool is_nominal = false;
+};
+
+/// `byte` counts from 1.
+void set_short(char* header, int byte, int value, bool big_endian) {
+  header[byte - big_endian] = char(value >> 8);
+  header[byte - !big_endian] = char(value);
+}
+
+}  // namespace
+
+void SegyWriter::expect_writable(const Declared& array, const std::string& option) {
+  interval_in(option);
+  const Shape& shape = array.shape;
+  if ((!array.element.is_float() && !array.element.is_integer()) || shape.empty() ||
+      shape.size() > 4)
+    throw Malformed(
+        fmt::format("SEG-Y holds real numbers in up to 4 dimensions, but this array is {} in {}",
+                    to_string(array.element), shape.size()));
+  if (shape.back() > INT16_MAX || volume(shape) == 0 || volume(shape) / shape.back() > INT32_MAX)
+    throw Malformed(fmt::format(
+        "SEG-Y holds one or more traces of 1 to {} samples, but this array has the shape {}",
+        INT16_MAX, to_string(shape)));
+}
+
+SegyWriter::SegyWriter(const Declared& array, const std::string& option)
+    : array_(array),
+      format_(array.element.is_float() ? SEGY_IEEE_FLOAT_4_BYTE : SEGY_SIGNED_INTEGER_4_BYTE),
+      interval_(interval_in(option)),
+      samples_(array.shape.back()),
+      traces_(volume(array.shape) / samples_) {}
+
+std::int64_t SegyWriter::trace_offset(std::int64_t trace) const {
+  return kHeaderBytes + trace * (SEGY_TRACE_HEADER_SIZE + 4 * samples_);
+}
+
+std::string SegyWriter::text_header() const {
+  std::string text =
+      fmt::format("C 1 {:76}C 2 {:76}", std::string(kTitle) + to_string(array_.shape), kLegend);
+  for (int line = 3; line <= 40; ++line) text += fmt::format("C{:2} {:76}", line, "");
+  return text;
+}
+
+std::string SegyWriter::binary_header() const {
+  std::string header(SEGY_BINARY_HEADER_SIZE, '\0');
+  segy_set_bfield(header.data(), SEGY_BIN_INTERVAL, interval_);
+  segy_set_bfield(header.data(), SEGY_BIN_SAMPLES, int(samples_));
+  segy_set_bfield(header.data(), SEGY_BIN_FORMAT, format_);
+  segy_set_bfield(header.data(), SEGY_BIN_SEGY_REVISION, 0x100);
+  segy_set_bfield(header.data(), SEGY_BIN_TRACE_FLAG, 1);
+  return header;
+}
+
+std::string SegyWriter::trace_header(std::int64_t trace) const {
+  Shape cube(array_.shape.begin(), array_.shape.end() - 1);
+  if (cube.size() < 2) cube = {1, traces_};
+  cube.resize(3, 1);
+  std::string header(SEGY_TRACE_HEADER_SIZE, '\0');
+  const auto set = [&](int field, std::int64_t value) {
+    segy_set_field(header.data(), field, std::int32_t(value));
+  };
+  set(SEGY_TR_SEQ_LINE, trace + 1);
+  set(SEGY_TR_SEQ_FILE, trace + 1);
+  set(SEGY_TR_INLINE, trace / cube[2] / cube[1] + 1);
+  set(SEGY_TR_CROSSLINE, trace / cube[2] % cube[1] + 1);
+  set(SEGY_TR_OFFSET, trace % cube[2] + 1);
+  set(SEGY_TR_SAMPLE_COUNT, samples_);
+  set(SEGY_TR_SAMPLE_INTER, interval_);
+  return header;
+}
+
+void SegyWriter::start(const FileDescriptor& file) const {
+  const Segy segy(segy_open(path_to(file).c_str(), "r+b"), segy_close);
+  if (!segy || segy_write_textheader(segy.get(), 0, text_header().c_str()) ||
+      segy_write_binheader(segy.get(), binary_header().data()) || segy_flush(segy.get(), false))
+    throw_errno("cannot write " + file.name());
+  file.resize(trace_offset(traces_));
+}
+
+void SegyWriter::write_trace_headers(const FileDescriptor& file, Share share) const {
+  for (std::int64_t trace = share.begin(traces_); trace < share.end(traces_); ++trace) {
+    const std::string header = trace_header(trace);
+    file.write_at(trace_offset(trace), std::as_bytes(std::span(header)));
+  }
+}
+
+void SegyWriter::write_run(const FileDescriptor& file, std::int64_t first, std::int64_t count,
+                           const std::byte* elements) const {
+  const Type stored{array_.element.is_float() ? Type::Kind::f32 : Type::Kind::i32};
+  const Converter exactly(element_of(array_.element), stored);
+  std::vector<float> samples;
+  while (count > 0) {
+    samples.resize(std::min(count, samples_ - first % samples_));
+    const auto bytes = std::as_writable_bytes(std::span(samples));
+    if (array_.element.kind == Type::Kind::f64)
+      std::transform(reinterpret_cast<const double*>(elements),
+                     reinterpret_cast<const double*>(elements) + samples.size(), samples.begin(),
+                     rounded);
+    else
+      exactly.convert(elements, bytes.data(), samples.size());
+    segy_from_native(format_, samples.size(), samples.data());
+    file.write_at(trace_offset(first / samples_) + SEGY_TRACE_HEADER_SIZE + first % samples_ * 4,
+                  bytes);
+    first += samples.size();
+    count -= samples.size();
+    elements += samples.size() * exactly.from_bytes();
+  }
+}
+
+bool SegyWriter::has_others_headers(const InputFile& file) {
+  if (file.size() < kHeaderBytes + SEGY_TRACE_HEADER_SIZE) return false;
+  const Title title(file);
+  if (title.shape.empty()) return true;
+  const Declared array{.shape = title.shape};
+  const std::string binary = bytes_at(file, SEGY_TEXT_HEADER_SIZE, SEGY_BINARY_HEADER_SIZE);
+  SegyWriter plain(array);
+  plain.format_ = segy_format(binary.data());
+  plain.interval_ = title.interval;
+  if (title.text != plain.text_header() || binary != plain.binary_header() ||
+      file.size() > plain.trace_offset(plain.traces_))
+    return true;
+  for (std::int64_t trace = 0; plain.trace_offset(trace + 1) <= file.size(); ++trace)
+    if (bytes_at(file, plain.trace_offset(trace), SEGY_TRACE_HEADER_SIZE) !=
+        plain.trace_header(trace))
+      return true;
+  return false;
+}
+
+bool SegyWriter::keeps_headers_of(const InputFile& old) const {
+  if (has_others_headers(old)) return true;
+  if (interval_ != 0 || old.size() != trace_offset(traces_)) return false;
+  const Title title(old);
+  return title.shape == array_.shape && title.interval != 0 && !title.is_nominal;
+}
+
+void SegyWriter::copy_under_headers(const FileDescriptor& draft, const InputFile& old,
+                                    const FileDescriptor& out) const {
+  const SegyTraces held(old);
+  Shape shape = array_.shape.size() > 2 ? cube_of_segy(old) : Shape();
+  if (!shape.empty() && shape[2] == 1 && array_.shape.size() == 3) shape.pop_back();
+  // Line numbers in other bytes than the standard's look like one line, or like none.
+  const bool is_cube = !shape.empty() && shape[0] > 1 && shape[1] > 1;
+  if (!is_cube) shape = {held.count};
+  shape.push_back(held.samples);
+  if (shape != (is_cube ? array_.shape : Shape{traces_, samples_}))
+    throw Malformed(fmt::format(
+        "its headers describe the shape {}, and would be lost or wrong with this array's {}. Write "
+        "to another file, or remove that one",
+        to_string(shape), to_string(array_.shape)));
+
+  const bool big_endian = held.sample.big_endian;
+  std::string bytes = bytes_at(old, 0, held.start);
+  set_short(bytes.data(), SEGY_BIN_FORMAT, format_, big_endian);
+  if (interval_ != 0) set_short(bytes.data(), SEGY_BIN_INTERVAL, interval_, big_endian);
+  for (std::int64_t trace = 0; trace < traces_; ++trace) {
+    std::string header = bytes_at(old, held.start + trace * held.stride(), held.header_bytes());
+    if (interval_ != 0) set_short(header.data(), SEGY_TR_SAMPLE_INTER, interval_, big_endian);
+    std::string samples =
+        bytes_at(draft, trace_offset(trace) + SEGY_TRACE_HEADER_SIZE, 4 * samples_);
+    if (!big_endian) reverse_bytes({.bytes = 4}, std::as_writable_bytes(std::span(samples)));
+    bytes += header + samples;
+    if (bytes.size() >> 20) out.write(std::exchange(bytes, {}));
+  }
+  out.write(bytes + bytes_at(old, held.end, old.size() - held.end));
+}
+
+}  // namespace tessel::files
