@@ -90,6 +90,8 @@ files::Location find_named_input(Worker& worker, const std::string& name) {
   });
 }
 
+bool is_for_lines(const plan::File& file) { return file.name.empty() && file.subject.empty(); }
+
 std::optional<std::string> given_by_caller(const Worker& worker, const plan::File& file) {
   return worker.caller ? worker.caller->name_of_input(file) : std::nullopt;
 }
@@ -119,7 +121,7 @@ FileToRead file_to_read(Worker& worker, const plan::File& file) {
   FileToRead chosen = encoding::decode<FileToRead>(bytes).value();
   for (const plan::Read* read : plan::reads_of(worker.plan))
     chosen.location.note_input(read->file.name.empty() ? read->file.subject : read->file.name);
-  if (chosen.is_input) return chosen;
+  if (chosen.is_input || is_for_lines(file)) return chosen;
   dense::together(worker.team, [&] {
     if (status_if_present(chosen.location.path)) return;
     throw UserError(fmt::format(
@@ -144,8 +146,7 @@ FileToRead choose_file(Worker& worker, const plan::File& file) {
     return {as_input, true, files::bound_input(worker.job.bindings, file.name) ? "" : file.name};
   }
   const std::string& path = meant.location.path;
-  if (has_path && file.subject.empty())
-    return {meant.location, false, "", path};  // `lines` refuses it.
+  if (is_for_lines(file)) return {meant.location, false, "", path};  // `lines` refuses it.
   // It is read by another path, which shows none of the links on this one. Until it is published,
   // nobody else could read it, so only those links will do that it could be written through.
   if (!files::open_input(path, O_PATH)) files::expect_allowed_output(path);

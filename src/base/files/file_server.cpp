@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/sysmacros.h>
 
+#include <cstring>
 #include <sstream>
 
 #include "base/files/fingerprint.h"
@@ -41,6 +42,17 @@ void look_afresh(const std::string& path) {
   int links_left = 40;  // As in Linux.
   walk({}, fs::path(".") / path, links_left);
   errno = error;
+}
+
+void again_if_stale(const std::function<void()>& look) {
+  for (int tries_left = 20;; --tries_left) {
+    try {
+      return look();
+    } catch (const WorldError& error) {
+      if (tries_left == 0 || !std::string_view(error.what()).ends_with(std::strerror(ESTALE)))
+        throw;
+    }
+  }
 }
 
 bool has_common_locks(const FileDescriptor& file) {

@@ -1,6 +1,7 @@
 // What a file server's client does not tell unless it is asked (journal/file-servers.md).
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/file.h"
@@ -13,6 +14,10 @@ namespace tessel::files {
 ///
 /// It costs a request to the server for each step. It reports nothing, and keeps errno.
 void look_afresh(const std::string& path);
+
+/// A file that another machine replaces while it is open gives ESTALE. This repeats a `look`, which
+/// opens the file anew, if that is why it threw.
+void again_if_stale(const std::function<void()>& look);
 
 /// Whether a lock on the file is known to hold on every machine that sees it. It does not under
 /// NFS's `nolock` or `local_lock`, or Lustre's `localflock`.

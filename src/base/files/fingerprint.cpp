@@ -203,6 +203,15 @@ void expect_same_file(const job::Input& input, const std::vector<std::string>& o
   }
 }
 
+void expect_same_file(const job::Input& input) {
+  if (input.called.empty()) return;
+  const std::string directory = directory_of(input.path);
+  const std::vector<std::string> first = files_named(input.called, directory);
+  const std::vector<std::string> lesser = lesser_files_named(input.called, directory);
+  if ((std::ranges::count(lesser, input.path) > 0) == (first == lesser))
+    expect_same_file(input, {});
+}
+
 void expect_unchanged(const job::Input& input, const std::vector<std::string>& outputs) {
   expect_same_file(input, outputs);
   const std::string& path = input.path;

@@ -83,7 +83,10 @@ std::vector<std::string> linked_files(const Location& location);
 
 /// Throws `Changed` if the program's name for the input now leads to a file that is neither the one
 /// that the job read nor one that it wrote. `outputs` are those of its runs that have finished.
-void expect_same_file(const job::Input& input, const std::vector<std::string>& outputs = {});
+void expect_same_file(const job::Input& input, const std::vector<std::string>& outputs);
+/// For a worker, which knows neither those outputs nor which of its files the submitter has too. So
+/// it leaves it to the submitter whether a table gives way to another file.
+void expect_same_file(const job::Input& input);
 
 /// The same, and also if its hash differs. A file that is gone, or was never here, has not changed.
 void expect_unchanged(const job::Input& input, const std::vector<std::string>& outputs = {});

@@ -8,7 +8,9 @@
 
 #include "base/errors.h"
 #include "base/files/audience.h"
-#include "base/files/fingerprint.h"
+#include "base/files/file_server.h"
+#include "base/files/gzip.h"
+#include "base/files/hdf5.h"
 #include "base/files/reader.h"
 #include "base/files/segy_writer.h"
 #include "base/files/signatures.h"
@@ -41,7 +43,9 @@ std::vector<std::string> named_arrays_in(InputFile file) try {
 
 std::optional<InputFile> open_old(const Location& old) {
   if (old.loan) return InputFile(old.loan);
-  if (stamp_of(old.path).bytes == 0) return std::nullopt;
+  look_afresh(old.path);
+  const std::optional<struct stat> status = status_if_present(old.path);
+  if (!status || !S_ISREG(status->st_mode) || status->st_size == 0) return std::nullopt;
   FileDescriptor file = open_input(old.path, O_RDONLY | O_NONBLOCK);
   if (!file && !is_absence(errno)) throw_errno("cannot open " + old.path);
   if (!file) return std::nullopt;
@@ -49,19 +53,23 @@ std::optional<InputFile> open_old(const Location& old) {
 }
 
 void expect_no_other_arrays(const Location& output, const Location& old) {
-  std::optional<InputFile> file = open_old(old);
-  if (!file) return;
-  std::string head(std::min<std::int64_t>(file->size(), 8), '\0');
-  file->read_at(0, std::as_writable_bytes(std::span(head)));
   const Format format = format_of(output);
+  std::string head;
+  std::vector<std::string> names;
+  again_if_stale([&] {
+    std::optional<InputFile> file = open_old(old);
+    if (!file) return;
+    head.resize(std::min<std::int64_t>(file->size(), 8));
+    file->read_at(0, std::as_writable_bytes(std::span(head)));
+    if (format == Format::npz) names = named_arrays_in(std::move(*file));
+  });
   if (format == Format::hdf5 && head.starts_with("CDF"))
     refuse(output, "it is NetCDF-3. Write to another file, or convert it with `nccopy -k nc4`");
   if (format != Format::hdf5 && (head == "\x89HDF\r\n\x1a\n" || head.starts_with("MATLAB ")))
     refuse(output,
            "in spite of its name it is an HDF5 or MATLAB file, whose arrays would be lost. Write "
            "to another file");
-  if (format != Format::npz) return;
-  if (const std::vector<std::string> names = named_arrays_in(std::move(*file)); !names.empty())
+  if (!names.empty())
     refuse(output,
            fmt::format(
                "it holds the arrays {}, which would be lost, since an .npz output is one sparse "
@@ -71,19 +79,27 @@ void expect_no_other_arrays(const Location& output, const Location& old) {
 
 void expect_whole_update(const Location& output, const Declared& array, const Location& old) {
   const Format format = format_of(output);
-  if ((format != Format::table && format != Format::npy) || !open_old(old)) return;
-  const auto width = [&](const Element& element, const Shape& shape) {
-    return std::ssize(element.fields) *
-           (format == Format::table && shape.size() > 1 ? shape[1] : 1);
+  const bool may_be_records = format == Format::hdf5 && element_of(array.element).is_record();
+  if ((format != Format::table && format != Format::npy && !may_be_records) || !open_old(old))
+    return;
+  if (format == Format::table && (format_of_input(old) != format || is_gzip(*open_old(old))))
+    refuse(output, "in spite of its name it is not plain text. Write to another file");
+  Location replaced = old;
+  if (may_be_records) replaced.dataset = dataset_to_write(output, array);
+  const std::int64_t fields = std::ssize(element_of(array.element).fields);
+  const auto extent = [&](int d) {
+    return measure(old, {.element = {Type::Kind::f64}, .shape = Shape(2)}, d);
   };
   try {
-    const Description held = describe(old);
-    const bool is_one_row = format == Format::table && array.shape.size() == 1 &&
-                            held.shape.size() == 2 && held.shape == Shape{1, array.shape[0]};
-    if (is_one_row ||
-        width(held.element, held.shape) <= width(element_of(array.element), array.shape))
+    if (format != Format::table) {
+      if (std::ssize(describe(replaced).element.fields) <= fields) return;
+    } else if (const std::int64_t width = extent(1);
+               width <= fields * array.columns() ||
+               (array.shape == Shape{width} && extent(0) == 1)) {
       return;
-  } catch (const UserError&) {  // It has more than numbers.
+    }
+  } catch (const UserError&) {
+    if (may_be_records) return;  // There is no such dataset. A table has more than numbers.
   }
   refuse(output,
          "the program has read only some of its columns, and the others would be lost. Write to "

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/files/file_server.h"
 #include "base/files/hdf5.h"
 #include "base/files/npy.h"
 #include "base/files/old_contents.h"
@@ -103,23 +104,30 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
 
 Draft::~Draft() = default;
 
+/// False if the draft is still to be published.
+bool Draft::publish_with_old_contents() {
+  const Format format = format_of(location_);
+  const bool is_marked = format == Format::hdf5 && options_.is_read_back;
+  if (!options_.old || (format != Format::segy && !is_marked)) return false;
+  const std::optional<InputFile> old = open_old(*options_.old);
+  if (old && is_marked)
+    mark_as_if_merged(file_->path(), address_.data_offset, location_, array_, *options_.old);
+  if (!old || is_marked) return false;
+  const SegyWriter segy(array_, location_.dataset);
+  if (!segy.keeps_headers_of(*old)) return false;
+  Temporary finished(options_.instead, temporary_options(location_, options_));
+  naming(location_, [&] {
+    segy.copy_under_headers(open_draft(file_->path(), O_RDONLY), *old, finished.file());
+  });
+  finished.publish();
+  return true;
+}
+
 void Draft::publish() {
   const Format format = format_of(location_);
-  const bool takes_from_old =
-      format == Format::segy || (format == Format::hdf5 && options_.is_read_back);
-  const std::optional<InputFile> old =
-      takes_from_old && options_.old ? open_old(*options_.old) : std::nullopt;
-  if (old && format == Format::hdf5)
-    mark_as_if_merged(file_->path(), address_.data_offset, location_, array_, *options_.old);
-  if (old && format == Format::segy &&
-      SegyWriter(array_, location_.dataset).keeps_headers_of(*old)) {
-    Temporary finished(options_.instead, temporary_options(location_, options_));
-    naming(location_, [&] {
-      SegyWriter(array_, location_.dataset)
-          .copy_under_headers(open_draft(file_->path(), O_RDONLY), *old, finished.file());
-    });
-    return finished.publish();
-  }
+  bool is_published = false;
+  again_if_stale([&] { is_published = publish_with_old_contents(); });
+  if (is_published) return;
   if (!lists_entries(format) && format != Format::table) return file_->publish();
   const FileDescriptor entries = open_draft(file_->path(), O_RDONLY);
   Temporary finished(options_.instead, temporary_options(location_, options_));

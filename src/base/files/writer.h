@@ -70,6 +70,8 @@ class Draft {
   void publish();
 
  private:
+  bool publish_with_old_contents();
+
   Location location_;
   Declared array_;
   DraftOptions options_;

@@ -297,6 +297,8 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
 /// What the current write replaces, if that can be seen from here.
 std::optional<files::Location> WrittenFiles::old_file(const std::string& entry) const {
   files::Location old{write_.file.path};
+  const bool is_own = files_.contains(entry) && !write_.waits && !is_resident_;
+  if (is_own && files::format_of(old) != files::Format::segy) return std::nullopt;
   if (!is_shared() && !read_.contains(entry) && !write_.is_kept) return std::nullopt;
   if (!is_shared() && is_lent(old.path))
     old.loan = host_.lender()->open(old, host_.lender()->stamp_of(old.path).bytes);
