@@ -41,11 +41,11 @@ std::vector<std::string> named_arrays_in(InputFile file) try {
 
 }  // namespace
 
-std::optional<InputFile> open_old(const Location& old) {
-  if (old.loan) return InputFile(old.loan);
+std::optional<InputFile> open_old(const Location& old, std::int64_t least_bytes) {
+  if (old.loan && old.loan->size() >= least_bytes) return InputFile(old.loan);
   look_afresh(old.path);
   const std::optional<struct stat> status = status_if_present(old.path);
-  if (!status || !S_ISREG(status->st_mode) || status->st_size == 0) return std::nullopt;
+  if (!status || !S_ISREG(status->st_mode) || status->st_size < least_bytes) return std::nullopt;
   FileDescriptor file = open_input(old.path, O_RDONLY | O_NONBLOCK);
   if (!file && !is_absence(errno)) throw_errno("cannot open " + old.path);
   if (!file) return std::nullopt;
@@ -54,12 +54,11 @@ std::optional<InputFile> open_old(const Location& old) {
 
 void expect_no_other_arrays(const Location& output, const Location& old) {
   const Format format = format_of(output);
-  std::string head;
+  std::string head(8, '\0');
   std::vector<std::string> names;
   again_if_stale([&] {
-    std::optional<InputFile> file = open_old(old);
+    std::optional<InputFile> file = open_old(old, std::ssize(head));
     if (!file) return;
-    head.resize(std::min<std::int64_t>(file->size(), 8));
     file->read_at(0, std::as_writable_bytes(std::span(head)));
     if (format == Format::npz) names = named_arrays_in(std::move(*file));
   });

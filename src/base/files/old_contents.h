@@ -11,8 +11,8 @@
 
 namespace tessel::files {
 
-/// Nothing unless it is a regular file that has contents, and may be read.
-std::optional<InputFile> open_old(const Location& old);
+/// Nothing unless it is a regular file of at least that size, which may be read.
+std::optional<InputFile> open_old(const Location& old, std::int64_t least_bytes = 1);
 
 /// Refuses a file of named arrays that the output cannot be added to, as from `numpy.savez`.
 void expect_no_other_arrays(const Location& output, const Location& old);
