@@ -48,3 +48,12 @@ def test_elements_without_names_are_read_back(tessel, element, value):
         input again: [0..?] {element}
         print size(again), "{{again[2]}}" == "{{first[2]}}"
         """)).stdout == "3 true\n"
+
+
+@pytest.mark.parametrize("values", [[], np.zeros((0, 3)), [0, 0.5], [[0, 1], [5, 7]], [[0, 1, 2], [0.5, 0.5, 0.5]]], ids=str)
+@pytest.mark.parametrize("ending", ["csv", "tsv", "txt"])
+def test_what_is_written_is_not_doubted(tmp_path, ending, values):
+    values = np.array(values, float)
+    np.save(tmp_path / "a.npy", values)
+    copy(tmp_path / "a.npy", tmp_path / f"a.{ending}", values.shape)
+    np.testing.assert_array_equal(read(tmp_path / f"a.{ending}", values.shape), values, strict=True)

@@ -6,7 +6,7 @@
 
 namespace tessel::files {
 
-/// A NetCDF variable is unpacked (see netcdf.h), unless integers are wanted.
+/// A NetCDF variable is unpacked (see netcdf.h), unless the location wants what is stored.
 std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wanted);
 
 struct DatasetPlace {

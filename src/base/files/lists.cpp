@@ -146,8 +146,6 @@ Names lines_of(const Location& location) {
   read_text(location, [&](ByteSource& contents) {
     LineReader reader(contents, 0);
     for (auto line = without_byte_order_mark(reader.next()); !line.empty(); line = reader.next()) {
-      if (line.find('\0') != std::string_view::npos)
-        throw Malformed("expected text in ASCII or UTF-8, but found a zero byte");
       const std::size_t first = line.find_first_not_of(kSpaces);
       if (first != std::string_view::npos && line[first] != '#')
         lines.emplace_back(line.substr(first, line.find_last_not_of(kSpaces) + 1 - first));

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/files/elements.h"
+#include "base/files/table_numbers.h"
 #include "base/types/values.h"
 
 namespace tessel::files {
@@ -28,6 +29,16 @@ void append(fmt::memory_buffer& text, Number number, const std::byte* stored) {
   }
   if (number.kind == Kind::real) return number.bytes == 4 ? as(float()) : as(double());
   return number.bytes == 4 ? as(std::int32_t()) : as(std::int64_t());
+}
+
+/// Whether a reader could take the first of these rows for the columns' numbers.
+bool would_be_doubted(std::string_view text, char separator) {
+  std::vector<std::string_view> rows;
+  while (!text.empty() && rows.size() < TopLines::kSampleRows) {
+    rows.push_back(text.substr(0, std::min(text.find('\n'), text.size() - 1)));
+    text.remove_prefix(rows.back().size() + 1);
+  }
+  return may_number_the_columns(rows, separator);
 }
 
 }  // namespace
@@ -61,6 +72,7 @@ void copy_to_table(const Declared& array, char separator, const FileDescriptor& 
   const auto bytes = std::int64_t(packed_bytes(element));
   const std::int64_t count = volume(array.shape), columns = array.columns();
   const std::int64_t step = std::max<std::int64_t>(1, (256 << 10) / bytes);
+  if (count == 0 && array.element.field_names.empty()) out.write(std::string(kEmptyTable) + "\n");
   Bytes stored;
   for (std::int64_t done = 0; done < count; flush()) {
     stored.resize(std::min(step, count - done) * bytes);
@@ -73,6 +85,9 @@ void copy_to_table(const Declared& array, char separator, const FileDescriptor& 
       }
       if (++done % columns == 0) end_line();
     }
+    if (done <= step && count > columns && array.element.field_names.empty() &&
+        would_be_doubted({text.data(), text.size()}, separator))
+      out.write(" ");
   }
 }
 
