@@ -9,11 +9,11 @@
 #include "base/errors.h"
 #include "base/files/audience.h"
 #include "base/files/file_server.h"
-#include "base/files/gzip.h"
 #include "base/files/hdf5.h"
+#include "base/files/lender.h"
 #include "base/files/reader.h"
 #include "base/files/segy_writer.h"
-#include "base/files/signatures.h"
+#include "base/files/table_writer.h"
 #include "base/files/zip_archive.h"
 
 namespace tessel::files {
@@ -37,6 +37,25 @@ std::vector<std::string> named_arrays_in(InputFile file) try {
   return names;
 } catch (const Malformed&) {
   return {};  // Nobody can read it.
+}
+
+bool has_more_fields(const Location& old, const Declared& array) try {
+  return describe(old).element.fields.size() > element_of(array.element).fields.size();
+} catch (const UserError&) {
+  return false;  // There is no such array.
+}
+
+bool has_more_cells(const Location& old, const Declared& array) try {
+  if (!open_old(old)) return false;
+  const Declared numbers{.element = {Type::Kind::f64}, .shape = Shape(2)};
+  const std::int64_t rows = measure(old, numbers, 0), width = measure(old, numbers, 1);
+  std::int64_t replaced_rows = 0;
+  read_text(old, [&](ByteSource& text) { replaced_rows = rows_of_numbers_in(text); });
+  const bool is_vector = rows == 1 && array.shape == Shape{width};
+  return replaced_rows != rows ||
+         (width > std::ssize(element_of(array.element).fields) * array.columns() && !is_vector);
+} catch (const UserError&) {
+  return true;  // It has more than numbers.
 }
 
 }  // namespace
@@ -78,31 +97,15 @@ void expect_no_other_arrays(const Location& output, const Location& old) {
 
 void expect_whole_update(const Location& output, const Declared& array, const Location& old) {
   const Format format = format_of(output);
-  const bool may_be_records = format == Format::hdf5 && element_of(array.element).is_record();
-  if ((format != Format::table && format != Format::npy && !may_be_records) || !open_old(old))
-    return;
-  if (format == Format::table && (format_of_input(old) != format || is_gzip(*open_old(old))))
-    refuse(output, "in spite of its name it is not plain text. Write to another file");
   Location replaced = old;
-  if (may_be_records) replaced.dataset = dataset_to_write(output, array);
-  const std::int64_t fields = std::ssize(element_of(array.element).fields);
-  const auto extent = [&](int d) {
-    return measure(old, {.element = {Type::Kind::f64}, .shape = Shape(2)}, d);
-  };
-  try {
-    if (format != Format::table) {
-      if (std::ssize(describe(replaced).element.fields) <= fields) return;
-    } else if (const std::int64_t width = extent(1);
-               width <= fields * array.columns() ||
-               (array.shape == Shape{width} && extent(0) == 1)) {
-      return;
-    }
-  } catch (const UserError&) {
-    if (may_be_records) return;  // There is no such dataset. A table has more than numbers.
-  }
-  refuse(output,
-         "the program has read only some of its columns, and the others would be lost. Write to "
-         "another file");
+  if (format == Format::hdf5) replaced.dataset = dataset_to_write(output, array);
+  const bool may_be_records =
+      format == Format::npy || (format == Format::hdf5 && element_of(array.element).is_record());
+  if (may_be_records ? has_more_fields(replaced, array)
+                     : format == Format::table && has_more_cells(old, array))
+    refuse(output,
+           "the program reads only some of its columns, and the others would be lost. Write to "
+           "another file");
 }
 
 void expect_one_array_in_npz(const Location& output, const std::string& earlier) {

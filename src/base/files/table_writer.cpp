@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <map>
 
 #include "base/files/elements.h"
+#include "base/files/table_cursor.h"
+#include "base/files/table_lines.h"
 #include "base/files/table_numbers.h"
 #include "base/types/values.h"
 
@@ -30,6 +33,51 @@ void append(fmt::memory_buffer& text, Number number, const std::byte* stored) {
   if (number.kind == Kind::real) return number.bytes == 4 ? as(float()) : as(double());
   return number.bytes == 4 ? as(std::int32_t()) : as(std::int64_t());
 }
+
+/// Nothing unless the line is all numbers and missing values.
+std::optional<char> separator_of_row(std::string_view line) {
+  Cells cells;
+  if (is_blank(line) || is_comment(line)) return std::nullopt;
+  for (const char separator : kSeparators)
+    if (split_cells(line, separator, cells) && (cells.size() > 1 || separator == ' ') &&
+        std::ranges::none_of(cells, is_text))
+      return separator;
+  return std::nullopt;
+}
+
+/// What a table holds beside its numbers.
+struct Notes {
+  void read(ByteSource& old, bool has_several_columns) {
+    TableCursor cursor(old, {});
+    for (std::int64_t rows = 0; const std::optional<std::string_view> line = cursor.next_line();) {
+      const std::optional<char> found = separator_of_row(*line);
+      if (!found && *line != kEmptyTable) lines.emplace(rows, *line);
+      if (found && rows++ == 0 && has_several_columns) separator = *found;
+    }
+  }
+
+  /// An old header stays if it has the fields in their order.
+  void name_columns(const Element& element) {
+    std::vector<std::string> names, wanted;
+    for (const Element::Field& field : element.fields)
+      wanted.push_back(plain_name(names.emplace_back(field.name)));
+    const std::string header = fmt::format("{}", fmt::join(names, {&separator, 1}));
+    bool has_header = false;
+    for (auto& [row, line] : lines) {
+      std::vector<std::string> found;
+      for (const std::string_view name :
+           names_in(is_comment(line) ? uncommented(line) : line, separator))
+        if (!name.empty()) found.push_back(plain_name(name));
+      if (!std::ranges::is_permutation(found, wanted)) continue;
+      if (found != wanted) line = header;
+      has_header = true;
+    }
+    if (!has_header) lines.emplace(0, header);
+  }
+
+  char separator;
+  std::multimap<std::int64_t, std::string> lines;  // By the row that they come before.
+};
 
 /// Whether a reader could take the first of these rows for the columns' numbers.
 bool would_be_doubted(std::string_view text, char separator) {
@@ -55,8 +103,15 @@ void expect_fit_for_table(const Declared& array) {
       throw Malformed("a table holds no complex numbers. Write `(re = real(z), im = imag(z))`");
 }
 
+std::int64_t rows_of_numbers_in(ByteSource& table) {
+  TableCursor cursor(table, {});
+  std::int64_t rows = 0;
+  while (const auto line = cursor.next_line()) rows += separator_of_row(*line) ? 1 : 0;
+  return rows;
+}
+
 void copy_to_table(const Declared& array, char separator, const FileDescriptor& draft,
-                   const FileDescriptor& out) {
+                   const FileDescriptor& out, ByteSource* old) {
   const Element element = element_of(array.element);
   fmt::memory_buffer text;
   const auto end_line = [&] { text[text.size() - 1] = '\n'; };
@@ -64,11 +119,15 @@ void copy_to_table(const Declared& array, char separator, const FileDescriptor& 
     out.write(std::string_view(text.data(), text.size()));
     text.clear();
   };
-  if (!array.element.field_names.empty()) {
-    for (const Element::Field& field : element.fields) text.append(field.name + separator);
-    end_line();
-    flush();
-  }
+  Notes notes{separator};
+  if (old) notes.read(*old, element.fields.size() * array.columns() > 1);
+  if (!array.element.field_names.empty()) notes.name_columns(element);
+  const auto add_notes_before = [&](std::int64_t row) {
+    while (!notes.lines.empty() && notes.lines.begin()->first <= row)
+      text.append(notes.lines.extract(notes.lines.begin()).mapped() + '\n');
+  };
+  add_notes_before(0);
+  flush();
   const auto bytes = std::int64_t(packed_bytes(element));
   const std::int64_t count = volume(array.shape), columns = array.columns();
   const std::int64_t step = std::max<std::int64_t>(1, (256 << 10) / bytes);
@@ -80,15 +139,19 @@ void copy_to_table(const Declared& array, char separator, const FileDescriptor& 
     for (const std::byte* next = stored.data(); next != stored.data() + stored.size();) {
       for (const Element::Field& field : element.fields) {
         append(text, field.number, next);
-        text.push_back(separator);
+        text.push_back(notes.separator);
         next += field.number.bytes;
       }
-      if (++done % columns == 0) end_line();
+      if (++done % columns != 0) continue;
+      end_line();
+      add_notes_before(done / columns);
     }
     if (done <= step && count > columns && array.element.field_names.empty() &&
-        would_be_doubted({text.data(), text.size()}, separator))
+        would_be_doubted({text.data(), text.size()}, notes.separator))
       out.write(" ");
   }
+  add_notes_before(INT64_MAX);
+  flush();
 }
 
 }  // namespace tessel::files

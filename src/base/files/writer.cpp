@@ -12,6 +12,7 @@
 #include "base/files/npy.h"
 #include "base/files/old_contents.h"
 #include "base/files/raw.h"
+#include "base/files/reader.h"
 #include "base/files/segy_writer.h"
 #include "base/files/sparse_draft.h"
 #include "base/files/table_writer.h"
@@ -131,8 +132,13 @@ void Draft::publish() {
   if (!lists_entries(format) && format != Format::table) return file_->publish();
   const FileDescriptor entries = open_draft(file_->path(), O_RDONLY);
   Temporary finished(options_.instead, temporary_options(location_, options_));
-  if (format == Format::table)
-    copy_to_table(array_, separator_for(location_), entries, finished.file());
+  const auto make_table = [&](ByteSource* old) {
+    copy_to_table(array_, separator_for(location_), entries, finished.file(), old);
+  };
+  if (format == Format::table && options_.is_update && options_.old && open_old(*options_.old))
+    read_text(*options_.old, [&](ByteSource& old) { make_table(&old); });
+  else if (format == Format::table)
+    make_table(nullptr);
   else if (format == Format::npz)
     SparseDraft(array_, address_.entries).copy_to_npz(path_to(entries), finished.path());
   else

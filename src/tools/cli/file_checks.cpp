@@ -91,6 +91,29 @@ std::set<std::string> strings_of(const tree::Program& program, const job::Job& j
   return strings;
 }
 
+std::set<std::string> paths_of_input(const tree::File& file, const tree::Program& program,
+                                     const job::Job& job) {
+  std::set<std::string> paths;
+  const auto add = [&](const std::string& path) { paths.insert(path); };
+  if (file.name.empty()) {
+    const tree::TextPiece& first = file.path[0];
+    const bool has_string = first.value && first.value->type.kind == Type::Kind::string;
+    for (const std::string& value : has_string ? strings_of(program, job) : std::set{""s}) {
+      const std::string start = files::locate(first.literal + value, job.input_directory).path;
+      add(start);
+      if (first.value) add(directory_of(start));
+      if (has_string && file.path.size() > 1)
+        add(directory_of(
+            files::locate(first.literal + value + file.path[1].literal, job.input_directory).path));
+    }
+  } else if (const auto bound = files::bound_input(job.bindings, file.name)) {
+    add(files::locate(*bound).path);
+  } else {
+    std::ranges::for_each(files::files_named(file.name, job.input_directory), add);
+  }
+  return paths;
+}
+
 /// `--bind model=start.npy --output results` asks for the output in two places.
 void require_clear_bindings(const tree::Program& program, const job::Job& job) {
   const auto is_in_output_directory = [&](const std::string& path) {
@@ -198,7 +221,11 @@ void require_replaceable_outputs(const tree::Program& program, const job::Job& j
   require_clear_bindings(program, job);
   require_no_hidden_inputs(program, job);
   require_a_place_for_each_output(program, job);
+  std::set<std::string> inputs;  // Those that it is sure to have read so far.
   for (const tree::Stmt& statement : program.main) {
+    if (const auto* read = std::get_if<tree::Read>(&statement.node))
+      for (const std::string& path : paths_of_input(read->file, program, job))
+        inputs.insert(files::entry_of(path));
     const auto* write = std::get_if<tree::Write>(&statement.node);
     if (!write) continue;
     const tree::File& file = write->file;
@@ -211,6 +238,9 @@ void require_replaceable_outputs(const tree::Program& program, const job::Job& j
     files::expect_format_to_hold(output, array.element, array.rank);
     if (!is_named || !job.pieces) files::expect_allowed_output(output.path);
     files::expect_no_other_arrays(output, {output.path});
+    if (inputs.contains(files::entry_of(output.path)) && !array.element.field_names.empty() &&
+        files::format_of(output) != files::Format::hdf5)
+      files::expect_whole_update(output, {.element = array.element, .shape = {0}}, {output.path});
   }
 }
 
@@ -230,26 +260,8 @@ std::set<std::string> known_output_places(const tree::Program& program,
 
 std::set<std::string> known_input_paths(const tree::Program& program, const job::Job& job) {
   std::set<std::string> paths;
-  const auto add = [&](const std::string& path) { paths.insert(path); };
   tree::for_each_node<tree::Read>(program, [&](const tree::Read& read, Span) {
-    const tree::File& file = read.file;
-    if (file.name.empty()) {
-      const tree::TextPiece& first = file.path[0];
-      const bool has_string = first.value && first.value->type.kind == Type::Kind::string;
-      for (const std::string& value : has_string ? strings_of(program, job) : std::set{""s}) {
-        const std::string start = files::locate(first.literal + value, job.input_directory).path;
-        add(start);
-        if (first.value) add(directory_of(start));
-        if (has_string && file.path.size() > 1)
-          add(directory_of(
-              files::locate(first.literal + value + file.path[1].literal, job.input_directory)
-                  .path));
-      }
-    } else if (const auto bound = files::bound_input(job.bindings, file.name)) {
-      add(files::locate(*bound).path);
-    } else {
-      std::ranges::for_each(files::files_named(file.name, job.input_directory), add);
-    }
+    paths.merge(paths_of_input(read.file, program, job));
   });
   return paths;
 }

@@ -1,0 +1,267 @@
+"""A write keeps all else that its file held and states nothing false, or is refused and leaves the file as it was."""
+
+import random
+
+import h5py
+import netCDF4
+import numpy as np
+import pytest
+import scipy.sparse
+import segyio
+from copying import copy, refusal
+
+WAYS = pytest.mark.parametrize("way", [["--interpret"], ["-n", 2], ["--simulate-machines", 2]], ids=str)
+FIELD = segyio.TraceField
+
+
+def put(target, values, element="f64"):
+    """Writes with the library alone, which is quick."""
+    source = str(target).split(":")[0] + ".new.npy"
+    np.save(source, values)
+    copy(source, target, np.shape(values), element)
+
+
+def refusal_of(target, values, element="f64"):
+    source = str(target).split(":")[0] + ".new.npy"
+    np.save(source, values)
+    return refusal(source, np.shape(values), element, target=target)
+
+
+def make_segy(path, values, chance):
+    spec = segyio.spec()
+    spec.samples, spec.tracecount = np.arange(values.shape[1]) * chance.choice([0.5, 2]), len(values)
+    spec.format, spec.endian, spec.ext_headers = chance.choice([(1, "big", 0), (2, "big", 1), (5, "big", 1), (2, "little", 0), (5, "little", 0)])
+    with segyio.create(str(path), spec) as file:
+        for k, trace in enumerate(values):
+            file.header[k] = {field: chance.randrange(9999) for field in (FIELD.SourceX, FIELD.GroupY, FIELD.offset, FIELD.DelayRecordingTime)}
+            file.trace[k] = trace.astype(file.dtype)
+
+    def look():
+        with segyio.open(path, ignore_geometry=True, endian=spec.endian) as file:
+            binary = {**file.bin, segyio.BinField.Format: 0}
+            return file.trace.raw[:], ([dict(header) for header in file.header], binary, [bytes(text) for text in file.text])
+
+    return look
+
+
+def make_hdf5(path, values, chance):
+    with h5py.File(path, "w", userblock_size=chance.choice([0, 512])) as file:
+        file.create_dataset("vp", data=values.astype(chance.choice(["f8", ">f4", "i2"])), compression=chance.choice([None, "gzip"]))
+        file["vp"].attrs["units"], file.attrs["survey"], file["line/vs"] = "m/s", 7, values / 2
+        file["start"] = chance.choice([file["vp"], h5py.SoftLink("/vp"), values])
+        file["line/first"] = h5py.SoftLink(chance.choice(["/start", "vs"]))
+
+    def look():
+        with h5py.File(path) as file:
+            return file["vp"][:], ([file[name][:].tolist() for name in ("start", "line/vs", "line/first")], dict(file["vp"].attrs), dict(file.attrs))
+
+    return look
+
+
+def make_netcdf(path, values, chance):
+    with netCDF4.Dataset(path, "w", format=chance.choice(["NETCDF4", "NETCDF4", "NETCDF4_CLASSIC", "NETCDF3_CLASSIC"])) as file:
+        file.createDimension("lon", values.shape[1])
+        file.createDimension("lat", chance.choice([len(values), None]))
+        file.createVariable("lon", "f4", ["lon"])[:] = np.arange(values.shape[1])
+        for name in chance.sample(["vp", "vs"], 2):
+            variable = file.createVariable(name, chance.choice(["f4", "f8", "i2"]), ["lat", "lon"], fill_value=chance.choice([None, -9]))
+            variable.setncatts({"units": "m/s", **chance.choice([{}, {"scale_factor": 0.5}, {"valid_max": variable.dtype.type(99)}])})
+            variable[:] = values
+
+    def look():
+        with netCDF4.Dataset(path) as file:
+            return file["vp"][:].filled(-1), (file["vs"][:].tolist(), str(file["vs"]), file["lon"][:].tolist(), file["vp"].dimensions, file["vp"].units)
+
+    return look
+
+
+def make_npz(path, values, chance):
+    if chance.randrange(2):
+        chance.choice([np.savez, np.savez_compressed])(path, vp=values, vs=values / 2)
+        return lambda: (np.load(path)["vp"], np.load(path)["vs"].tolist())
+    scipy.sparse.save_npz(path, scipy.sparse.csr_matrix(values).asformat(chance.choice(["csr", "csc", "coo"])))
+    return lambda: (scipy.sparse.load_npz(path).toarray(), None)
+
+
+def make_npy(path, values, chance):
+    np.save(path, np.asarray(values, chance.choice(["f8", ">i4"]), order=chance.choice("CF")))
+    return lambda: (np.load(path), None)
+
+
+def make_table(path, values, chance):
+    header = chance.choice(["", "Speeds in m/s", ",".join("abcde"[: values.shape[1]])])
+    np.savetxt(path, values, "%g", ",", header=header, comments="# " if " " in header else "")
+    return lambda: (np.loadtxt(path, delimiter=",", skiprows=len(header[:1])), path.read_text()[: len(header)])
+
+
+MAKERS = {"sgy": make_segy, "h5": make_hdf5, "nc": make_netcdf, "npz": make_npz, "npy": make_npy, "csv": make_table}
+
+
+@pytest.mark.parametrize("ending", MAKERS)
+def test_its_own_library_finds_the_new_values_and_all_else_unchanged(tessel, tmp_path, ending):
+    program = tessel.write('param path = ""\ninput vp: [0..?, 0..?] f64 from path\nvp = 3 * vp + 0.5\nwrite vp to path\nread vp from path\nprint sum(vp)')
+    updated = 0
+    for seed in range(24):
+        chance, path = random.Random(seed), tmp_path / f"m{seed}.{ending}"
+        values = np.random.default_rng(seed).integers(1, 49, (chance.randint(2, 4), chance.randint(2, 4))).astype(float)
+        look = MAKERS[ending](path, values, chance)
+        before, rest = path.read_bytes(), look()[1]
+        run = tessel("run", program, "--set", f"path={path.name}", *(["-n", 2] if seed % 3 == 0 else ["--interpret"]), status=None)
+        if run.returncode != 0:
+            assert run.returncode == 1 and f"cannot write {path}" in run.stderr and path.read_bytes() == before, (seed, run.stderr)
+            continue
+        updated += 1
+        assert np.array_equal(look()[0], 3 * values + 0.5) and look()[1] == rest, seed
+        assert float(run.stdout) == (3 * values + 0.5).sum(), seed
+    assert updated >= {"nc": 12, "npz": 6}.get(ending, 24)
+
+
+@WAYS
+def test_a_second_array_does_not_take_the_place_of_the_first_in_an_npz(tessel, way):
+    program = tessel.write('var vp, vs: [0..3] f64\nfor k in 0..1 { write vp to "m{k}.npz"; write vp to "m{k}.npz"; write vs to "./m{k}.npz" }')
+    assert "`vs` would take the place of `vp`" in tessel("run", program, *way, status=1).stderr
+
+
+@pytest.mark.parametrize("text, options, why", [
+    ('write a to "old.npz"', [], "holds the arrays vp, vs"),
+    ('write a to "new.npz"\nwrite b to "new.npz"', [], "would take the place"),
+    ("output a\noutput b", ["--bind", "a=x.npy", "--bind", "b=./x.npy"], "would take the place"),
+    ("output a\noutput b", ["--bind", "a=b.npy"], "would take the place"),
+    ('write a to "old.dat:float64"', [], "it is an HDF5"),
+])
+def test_a_write_that_would_lose_an_array_is_refused_before_the_work(tessel, tmp_path, text, options, why):
+    np.savez(tmp_path / "old.npz", vp=[1], vs=[2])
+    h5py.File(tmp_path / "old.dat", "w").close()
+    run = tessel("run", tessel.write("var a, b: [0..3] f64\nprint 1\n" + text), *options, status=1)
+    assert why in run.stderr and not run.stdout
+
+
+@WAYS
+@pytest.mark.parametrize("name", ["picks.csv", "numbers.csv", "picks.npy", "picks.h5"])
+def test_columns_that_were_not_read_are_not_lost(tessel, tmp_path, way, name):
+    (tmp_path / "picks.csv").write_text("station,time\nANMO,1.5\n")
+    (tmp_path / "numbers.csv").write_text("event,time\n7,1.5\n")
+    np.save(tmp_path / "picks.npy", picks := np.ones(1, [("event", "i8"), ("time", "f8")]))
+    with h5py.File(tmp_path / "picks.h5", "w") as file:
+        file["picks"] = picks
+    before = (tmp_path / name).read_bytes()
+    program = tessel.write('param path = ""\ninput picks: [0..?] (time: f64) from path\nwrite picks to path')
+    assert "only some of its columns" in tessel("run", program, "--set", f"path={name}", *way, status=1).stderr
+    assert (tmp_path / name).read_bytes() == before
+
+
+@pytest.mark.parametrize("before, after", [
+    ("time,event\n1.5,7\n", "event,time\n7,2.5\n"),
+    ("Picks of May\nEvent;Time (s)\n7;1,5\n# doubtful\n8;2\n# end", "Picks of May\nEvent;Time (s)\n7;2.5\n# doubtful\n8;3\n# end\n"),
+])
+def test_a_table_that_was_read_whole_keeps_its_titles_and_comments(tessel, tmp_path, before, after):
+    (tmp_path / "picks.csv").write_text(before)
+    tessel("run", tessel.write('input picks: [0..?] (event: int, time: f64)\npicks.time += 1\nwrite picks to "picks.csv"'), "--interpret")
+    assert (tmp_path / "picks.csv").read_text() == after
+
+
+def test_a_starting_model_is_replaced_in_spite_of_output_only_on_request(tessel, tmp_path):
+    np.save(tmp_path / "start.npy", [1.0])
+    command = "run", tessel.write("input model: [0..1] f64\nmodel += 1\noutput model"), "--interpret"
+    assert "--bind input:model" in tessel(*command, "--bind", "model=start.npy", "--output", "results", status=1).stderr
+    assert np.load(tmp_path / "start.npy") == 1
+    tessel(*command, "--bind", "input:model=start.npy", "--bind", "output:model=start.npy", "--output", "results")
+    tessel(*command, "--bind", "model=start.npy")
+    assert np.load(tmp_path / "start.npy") == 3
+
+
+def intervals(path):
+    with segyio.open(path, ignore_geometry=True) as file:
+        return {file.bin[segyio.BinField.Interval], *file.attributes(FIELD.TRACE_SAMPLE_INTERVAL)[:]}
+
+
+def test_a_new_segy_file_states_only_an_interval_that_it_was_given(tmp_path):
+    path = tmp_path / "x.sgy"
+    for option, shape, expected in ("", (2, 3), 0), (":dt=500", (2, 3), 500), ("", (2, 3), 500), ("", (2, 2, 3), 0):
+        put(f"{path}{option}", np.ones(shape))
+        assert intervals(path) == {expected}
+    assert "dt=65535" in refusal_of(f"{path}:dt=0.5", np.ones((2, 3)))
+
+
+@pytest.mark.parametrize("shape", [(7, 4), (6, 5), (3, 2, 4)])
+def test_geometry_that_was_added_to_an_output_is_kept_or_the_write_refused(tmp_path, shape):
+    put(path := tmp_path / "x.sgy", np.ones((2, 3, 4)))
+    with segyio.open(path, "r+") as file:
+        file.header[5] = {FIELD.GroupX: 250}
+    assert "its headers describe the shape" in refusal_of(path, np.ones(shape))
+    put(f"{path}:dt=250", np.full((2, 3, 4), 2.0))
+    with segyio.open(path) as file:
+        assert file.header[5][FIELD.GroupX] == 250 and (file.trace.raw[:] == 2).all() and intervals(path) == {250}
+
+
+def variable_in(path, dtype, values, **attributes):
+    with netCDF4.Dataset(path, "w") as file:
+        file.createDimension("x", len(values))
+        file.createVariable("v", dtype, ["x"], fill_value=attributes.pop("fill", None))[:] = values
+        file["v"].setncatts(attributes)
+    return f"{path}:v"
+
+
+@pytest.mark.parametrize("dtype, attributes, old, new, expected", [
+    ("i4", {"valid_range": [0, 90]}, [30, -9], [32, -9], [32, None]),
+    ("i2", {"valid_min": 0}, [30, -9], [70000, -9], [70000, None]),
+    ("i4", {"valid_max": 90}, [30, 40], [95, 40], [95, 40]),
+    ("i4", {"valid_range": [0, 90]}, [30, -9], [95, -9], None),
+    ("u1", {}, [1, 2], [255, 256], [255, 256]),
+    ("i2", {}, [1, 2], [-32767, 2], [-32767, 2]),
+    ("u1", {}, [1, 255], [255, 255], None),
+])
+def test_missing_integers_stay_missing_and_new_ones_are_values(tmp_path, dtype, attributes, old, new, expected):
+    target = variable_in(tmp_path / "m.nc", dtype, old, **attributes)
+    if expected is None:
+        assert "would be missing too" in refusal_of(target, new, "i32")
+        return
+    for _ in range(2):
+        put(target, new, "i32")
+        with netCDF4.Dataset(tmp_path / "m.nc") as file:
+            assert file["v"][:].tolist() == expected
+
+
+def test_attributes_that_described_the_old_values_go(tmp_path):
+    put(variable_in(tmp_path / "m.nc", "i1", [0, 1], units="1", actual_range=[0, 1]), [0.25, 0.5])
+    with netCDF4.Dataset(tmp_path / "m.nc", "a") as file:
+        assert file["v"].ncattrs() == ["units"]
+        file.createVariable("mask", "i1", ["x"]).setncattr("dtype", "bool")
+    put(tmp_path / "m.nc:mask", [0.25, 0.5])
+    with netCDF4.Dataset(tmp_path / "m.nc") as file:
+        assert file["mask"].ncattrs() == []
+
+
+@WAYS
+@pytest.mark.parametrize("name, loop", [("m.nc", "for"), ("m.h5", "each")])
+def test_missing_integers_are_missing_when_the_job_reads_them_back(tessel, tmp_path, way, name, loop):
+    variable_in(tmp_path / name, "i2", [30, -9], fill=-9)
+    text = f'{loop} k in 0..1 {{ var v: [0..2] i32 = -9; v[0] = 32; write v to "{name}"; input d: [0..2] f64 from "{name}:v"; print nanmean(d) }}'
+    assert tessel("run", tessel.write(text), *way).stdout == "32\n"
+
+
+@pytest.mark.parametrize("lat", [3, None])
+@pytest.mark.parametrize("name", ["vs", "group/vs"])
+@pytest.mark.parametrize("others, expected", [
+    ([("lat", "lon")], ("lat", "lon")),
+    ([("lat", "lon"), ("lon", "lat")], ("length_3", "length_3_")),
+    ([], ("length_3", "length_3_")),
+])
+def test_a_new_variable_on_a_square_grid_gets_no_false_dimensions(tmp_path, lat, name, others, expected):
+    path, values = tmp_path / "m.nc", np.arange(9.0).reshape(3, 3)
+    with netCDF4.Dataset(path, "w") as file:
+        for dimension, length in ("lon", 3), ("lat", lat):
+            file.createDimension(dimension, length)
+            file.createVariable(dimension, "f8", [dimension])[:] = range(3)
+        for k, dimensions in enumerate(others):
+            file.createVariable(f"v{k}", "f8", dimensions)[:] = values
+        file.createGroup("group").createDimension("depth", 5)
+        file["group"].createVariable("z", "f8", ["depth"])
+    for dtype, element in ("f8", "f64"), ("f8", "f64"), ("i4", "i32"):
+        put(f"{path}:{name}", values.astype(dtype), element)
+        with netCDF4.Dataset(path) as file:
+            assert file[name].dimensions == expected and (file[name][:] == values).all() and file["group/z"].dimensions == ("depth",)
+    put(f"{path}:{name}", np.ones(7))
+    with netCDF4.Dataset(path, "a") as file:
+        assert file[name][:].tolist() == [1] * 7
+        file.createVariable("more", "f8", ["lat", "lon"])[:] = values
