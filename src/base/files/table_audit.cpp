@@ -50,28 +50,30 @@ class EmptyRows {
   LineNumber first_ = 0;
 };
 
-/// `#7,0.5` is a row that was struck out if the others begin like `6`. If none does, the mark may
-/// be a part of its name.
+/// `#7,0.5` is a row that was struck out if the others begin like `6`. If none does, or most are
+/// marked, the mark may be a part of its name.
 class MarkedRows {
  public:
   void see_comment(const TableLayout& layout, std::string_view text, LineNumber line) {
     text.remove_prefix(text.find_first_not_of(" \t"));
     const std::string_view rest = text.substr(std::min(text.find_first_not_of("#%"), text.size()));
-    if (layout.header.empty() || !split_cells(rest, layout.separator, cells_) ||
-        !layout.fits(cells_) || layout.reads_text(cells_) ||
-        std::ranges::none_of(cells_, is_number))
+    if (!split_cells(rest, layout.separator, cells_) || !layout.fits(cells_) ||
+        layout.reads_text(cells_) || std::ranges::none_of(cells_, is_number))
       return;
+    if (layout.header.empty() && !cells_[0].empty()) return;  // Plain numbers have no names.
     keep_first(any_, line);
+    surplus_ += rest.starts_with(' ') ? 0 : 1;
     if (!rest.starts_with(' ')) keep_first(first_with_[initial_of(cells_[0])], line);
   }
 
   void see_row(const Cells& cells) {
     has_row_with_[initial_of(cells[0])] = true;
     has_rows_ = true;
+    --surplus_;
   }
 
   void finish(const TableLayout& layout) const {
-    LineNumber line = has_rows_ ? 0 : any_;
+    LineNumber line = has_rows_ && surplus_ <= 0 ? 0 : any_;
     for (int initial = 0; initial < kInitials; ++initial)
       if (!has_row_with_[initial]) keep_first(line, first_with_[initial]);
     if (line != 0 && !layout.stated.has_comments)
@@ -87,6 +89,7 @@ class MarkedRows {
   std::array<LineNumber, kInitials> first_with_{};
   std::array<bool, kInitials> has_row_with_{};
   bool has_rows_ = false;
+  std::int64_t surplus_ = 0;  // Of the marked rows over the others.
 };
 
 /// Files that were joined each have a header, perhaps in a comment.
@@ -144,7 +147,7 @@ class Totals {
     at_end_ = {};
     bool is_leading = true;
     for (std::size_t i = 0; i < cells.size(); is_leading = is_leading && cells[i].empty(), ++i) {
-      if (cells[i].size() < 3 || initial_of(cells[i]) != kLetter) continue;
+      if (cells[i].size() < 3 || initial_of(cells[i]) == kDigit) continue;
       const bool is_total = says_total(cells[i]);
       if (!is_total && !(is_leading && says_statistic(cells[i]))) continue;
       const Label label{line, std::string(cells[i])};
@@ -168,8 +171,16 @@ class Totals {
     std::string text;
   };
 
+  static bool is_letter(char c) { return initial_of({&c, 1}) == kLetter; }
+
   static std::string_view first_word(std::string_view cell) {
-    return {cell.begin(), std::ranges::find_if(cell, [](char c) { return c == ' ' || c == ':'; })};
+    const auto* begin = std::ranges::find_if(cell, is_letter);
+    return {begin, std::find_if_not(begin, cell.end(), is_letter)};
+  }
+
+  static std::string_view last_word(std::string_view cell) {
+    const auto end = std::find_if(cell.rbegin(), cell.rend(), is_letter);
+    return {std::find_if_not(end, cell.rend(), is_letter).base(), end.base()};
   }
 
   /// Few labels pass this, which is much quicker than a list of words.
@@ -182,13 +193,15 @@ class Totals {
   static bool says_total(std::string_view cell) {
     const auto is_total = [](std::string_view word) {
       return starts_with_any(word, {"to", "su", "gr", "ge"}) &&
-             is_among(first_word(word), "total totals subtotal grandtotal summe gesamt");
+             is_among(word, "total totals subtotal grandtotal summe gesamt");
     };
-    return is_total(cell) || is_total(cell.substr(cell.rfind(' ') + 1));
+    // In capitals, SUM is also a station.
+    return is_total(first_word(cell)) || is_total(last_word(cell)) || cell == "Sum";
   }
 
   static bool says_statistic(std::string_view cell) {
     return starts_with_any(cell, {"su", "me", "av", "co", "st", "mi", "ma"}) &&
+           initial_of(cell.substr(first_word(cell).size())) != kDigit &&
            is_among(first_word(cell),
                     "sum mean median average avg count std stdev min max minimum maximum");
   }

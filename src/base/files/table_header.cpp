@@ -292,6 +292,19 @@ void expect_a_name_for_each_time(const Reading& reading, const Cells& first_row)
   }
 }
 
+/// In the same way, the `km` of `depth km` can make up for a cell of two words.
+void expect_no_bare_unit(const Reading& reading) {
+  for (std::size_t i = 1; reading.separator == ' ' && i < reading.width; ++i) {
+    const std::string& name = reading.names[i];
+    if ((name == "km" || (is_unit(name) && name.find('/') != kNone)) &&
+        std::ranges::count(reading.columns, i, &Column::index) == 0)
+      throw Malformed(
+          fmt::format("in line {0}, `{1}` may be a column or a unit. Write ({1}) for a unit, or "
+                      "rename the column",
+                      reading.index + 1, name));
+  }
+}
+
 bool is_line_of_units(const Reading& reading, std::string_view line) {
   const Cells cells = cells_of(line, reading.separator);
   const auto is_unit_or_none = [](std::string_view cell) {
@@ -323,6 +336,7 @@ TableCursor::Place find_header(TopLines& top, TableLayout& layout) {
     if (const Cells first_row = cells_of(rows[0], reading.separator); reading.fits(first_row)) {
       expect_no_row_above(top, reading, first_row);
       expect_a_name_for_each_time(reading, first_row);
+      expect_no_bare_unit(reading);
     }
   }
   layout = static_cast<const TableLayout&>(reading);
