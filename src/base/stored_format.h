@@ -1,6 +1,5 @@
-// The one number for the formats of all that a job stores: its directory, its machines' stores and
-// its archive. docs/stored-jobs.md has the layouts. Raise it in the first change to any of them
-// after a release.
+// The numbers of the formats in which a job is stored. docs/stored-jobs.md has the layouts. Raise
+// one in the first change to its files after a release.
 #pragma once
 
 #include <cstdint>
@@ -10,8 +9,10 @@
 
 namespace tessel {
 
-/// Release 0.1.0 wrote no number, which reads as 0.
+/// Of stores and archives. Release 0.1.0 wrote no number, which reads as 0.
 inline constexpr std::uint32_t kStoredFormat = 1;
+/// Of a job's directory. Those of the formats from `kStoredFormat` on can be read.
+inline constexpr std::uint32_t kDirectoryFormat = 2;
 
 /// Whoever meets this must leave what it has found as it is.
 struct OtherFormat : WorldError {

@@ -213,9 +213,11 @@ def test_a_checkpoint_with_nans_is_restored_by_other_kernels(tessel, tmp_path):
         g = w / w
         r = b - (g * x * g + (g - w) + (w + x) + (x + g) * 0.5)
         iterate k in 0..55 { x = if w == 0 then nan else x + 0.01 * r; r = 0.975 * r }
-        print nansum(x), nansum(r), sum(b), nansum(g), sum(w)""")
+        print nansum(x), nansum(r), sum(b), nansum(g), sum(w)
+        output x""")
     command = ["run", program, "-n", 2, "--simulate-machines", 2, "--job", "job", "--events", "events", "--scratch", "disks"]
     printed = tessel(*command).stdout
+    (tmp_path / "x.npy").unlink()  # So that the job repeats its end.
     older = tessel.write('#!/bin/sh\nexec g++ "$@" -march=x86-64\n', "older-g++")
     older.chmod(0o755)
     assert tessel(*command, env={"TESSEL_CXX": str(older), "TESSEL_CACHE": str(tmp_path / "cache")}).stdout == printed

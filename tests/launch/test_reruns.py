@@ -56,8 +56,8 @@ def test_nor_does_one_that_repeats_only_the_end(tessel, tmp_path):
     model = (tmp_path / "out/model.npy").read_bytes()
     (tmp_path / "out/last.npy").unlink()
     (tmp_path / "late.npy").rename(tmp_path / "away")
-    refusal = tessel(*command, status=None)
-    assert (tmp_path / "out/model.npy").read_bytes() == model and "--accept-older" in refusal.stderr
+    failure = tessel(*command, status=1)
+    assert (tmp_path / "out/model.npy").read_bytes() == model and "late.npy" in failure.stderr
     (tmp_path / "away").rename(tmp_path / "late.npy")
     (tmp_path / "first.npy").unlink()
     tessel(*command, "--accept-older")

@@ -191,30 +191,26 @@ assert hold(total) == 0""")
     assert local.start().wait().stdout.endswith("total 6\n") and local.events("resumed")
 
 
-@pytest.mark.parametrize("change", ["input", "parameter", "point", "lines", "copy"])
+@pytest.mark.parametrize("change", ["input", "point", "lines", "copy"])
 def test_it_starts_afresh_and_says_why(local, change):
     local.reach_a_point(after=1)
     local.kill()
-    options = ["--set", "start=2"] * (change == "parameter")
     if change == "input":
         np.save(local.directory / "first.npy", np.arange(5000)[::-1])
     for path in local.folder.glob(f"*{change}"):
         path.write_bytes(path.read_bytes()[:5])
-    result = local.start(*options).wait()
-    reason = {"input": "first.npy has changed", "parameter": "is of another"}.get(change, "is damaged")
+    result = local.start().wait()
+    reason = {"input": "first.npy has changed"}.get(change, "is damaged")
     assert "starting from the beginning" in result.stderr and reason in result.stderr
-    assert result.stdout == local.undisturbed(*options) and not local.events("resumed")
+    assert result.stdout == local.undisturbed() and not local.events("resumed")
+    assert list(local.folder.parent.glob("restart.point.unused-*/point"))
 
 
-def test_a_mistyped_command_that_is_stopped_loses_nothing(local):
+@pytest.mark.parametrize("option", ["--set=start=2", "--tiles=3", "--output=other", "--checkpoint=off", "--pieces", "--no-fusion"])
+def test_a_mistyped_command_is_refused_and_loses_nothing(local, option):
     local.reach_a_point()
     point = local.kill()
-    (local.directory / "slow").touch()
-    mistyped = local.start("--set", "start=2", "--save-period", 3600)
-    wait_until(lambda: mistyped.stdout.count("\n") > 2, "some iterations")
-    mistyped.signal(signal.SIGINT)
-    mistyped.wait(75)
-    (local.directory / "slow").unlink()
+    local.start(option).wait(75)
     assert local.start().wait().stdout == local.undisturbed()
     assert local.events("resumed")[0]["iteration"] >= point
 
@@ -258,7 +254,8 @@ def test_a_tunable_changes_at_the_restart_point_and_keeps_its_value(tessel):
     job.kill()
     result = job.start("--set", "step=5", "--set", "limit=50000", "-n", 1, "--tiles", 2).wait()
     second = job.events("resumed")[0]["iteration"]
-    assert 0 < first < second and [event["iteration"] for event in job.events("tuned")] == [first, second]
+    assert 0 < first < second and [event["iteration"] for event in job.events("tuned")] == [second]
+    assert [event["iteration"] for event in events_in(job.directory / "job/events.jsonl", "tuned")] == [first, second]
     assert result.stdout == f"50000 {first + 2 * (second - first) + 5 * (50000 - second)}\n"
 
 

@@ -85,7 +85,7 @@ def test_a_job_keeps_its_sources_its_command_and_its_commit(tessel, stopped):
     assert len(job["sources"]) == 2
     for name, path in job["sources"].items():
         assert (stopped / "program.sources" / name).read_text() == (tessel.directory / path).read_text()
-    assert (job["format"], job["directory"], job["fusion"]) == (1, str(tessel.directory), True)
+    assert (job["format"], job["directory"], job["fusion"]) == (2, str(tessel.directory), True)
     assert job["command"] == [*map(str, COMMAND), "--events", "events"]
     assert tessel("--version").stdout == f"tessel {job['version']}, commit {job['commit']}\n"
 

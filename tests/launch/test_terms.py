@@ -21,12 +21,16 @@ def test_a_job_whose_description_is_gone_leaves_no_checkpoint_to_the_next(held):
 
 
 def test_a_checkpoint_says_whose_it_is(held):
+    held.submit(*SIMULATED, "--set", "step=2")
+    held.run_to(0)
+    held.kill_everything()
+    other = (held.job / "job.json").read_text()
+    shutil.rmtree(held.job)
     held.submit(*SIMULATED, "--set", "step=1")
     held.run_to(120)
     held.kill_everything()
     held.allow()
-    description = held.job / "job.json"
-    description.write_text(description.read_text().replace('"step": "1"', '"step": "2"'))
+    (held.job / "job.json").write_text(other)
     assert "other parameters" in held.submit(*SIMULATED, "--set", "step=2").wait(75).stderr
 
 

@@ -260,7 +260,7 @@ def test_a_change_falls_after_the_each_whose_members_have_written(held, disks):
     held.allow()
     held.tessel(*command, "--set", "step=2", *["--accept-older"] * (disks == "lost"))
     (change,) = held.events("tuned")
-    assert change["iteration"] == (80 + 1 + 80 if disks == "kept" else 0)
+    assert change["iteration"] == 80 + 1 + 80
     for trip in range(3):
         assert {np.load(held.out / f"u{trip}-{m}.npy")[0] for m in range(20)} == {1 + (81 * trip >= change["iteration"])}
 

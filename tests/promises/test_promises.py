@@ -187,6 +187,9 @@ def test_a_warning_waives_the_rule_of_racks_only_until_the_machines_count_again(
 
 
 class NobodyAskedAgain(Peace):
+    def before_second_run(self):
+        (self.world.directory / "out/a.npy").unlink()
+
     def pass_through(self):
         super().pass_through()
         world = self.world

@@ -132,8 +132,12 @@ class Weather:
             self._await(lambda: False, "the end, with every fault cured")
         if not world.went_wrong() and world.setup.again:
             world.wait(lambda: not world.client.tessel.processes(), 10)
+            self.before_second_run()
             world.submit()
             self._await(lambda: False, "the end of a second run")
+
+    def before_second_run(self):
+        """A finished job computes again only if this takes a result away."""
 
     def _is_over(self):
         return self.world.finished() or self.world.went_wrong()

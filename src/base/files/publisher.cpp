@@ -5,7 +5,10 @@
 #include <algorithm>
 
 #include "base/encoding.h"
+#include "base/file.h"
+#include "base/files/counts.h"
 #include "base/files/location.h"
+#include "base/files/paths.h"
 
 namespace tessel::files {
 namespace {
@@ -31,6 +34,7 @@ std::string name_several(const std::vector<std::string>& names) {
 
 void Publisher::hear(std::vector<job::Output> writes) {
   std::ranges::sort(writes, {}, &job::Output::number);
+  if (highest_heard_ == 0 && !writes.empty()) begin_count();  // There may have been no directory.
   bool has_gap = false;
   for (job::Output& write : writes) {
     has_gap |= write.number > highest_heard_ + 1;
@@ -51,32 +55,121 @@ void Publisher::bring_forward_those_before(const job::Output& write) {
   }
 }
 
-void Publisher::recover() {
+void Publisher::read_log() {
   if (!has_recovered_) {
+    for (const job::Output& write : log_.standing())
+      files_[write.file.path].published[write.dataset] = Mark::of(write);
     std::vector<Entry> entries;
     for (const std::string& bytes : log_.read())
       entries.push_back(encoding::decode<Entry>(bytes).value());
     for (Entry& entry : entries) {
       entry.candidate.file.path = log_.present_path(entry.candidate.file.path);
       entry.candidate.aside = log_.present_path(entry.candidate.aside);
+      for (const auto& [directory, count] : std::exchange(entry.counts, {}))
+        entry.counts[log_.present_path(directory)] = count;
       if (in_doubt_) believe(*in_doubt_);
       in_doubt_ = std::move(entry);
     }
     has_recovered_ = true;
   }
+}
+
+void Publisher::recover() {
+  read_log();
   if (in_doubt_) resolve_doubt();
 }
 
-std::string Publisher::memory() const {
-  Memory memory;
-  for (const auto& [path, file] : files_) memory[path] = {file.published, file.stamp};
-  return encoding::encode(memory);
+std::size_t Publisher::logged_entries() {
+  recover();
+  return entries_;
 }
 
-void Publisher::recall(const std::string& memory) {
-  Memory decoded = encoding::decode<Memory>(memory).value();
-  for (auto& [path, file] : decoded)
-    files_[path] = {.published = std::move(file.published), .stamp = file.stamp};
+std::int64_t Publisher::beyond_published() {
+  read_log();
+  std::int64_t beyond = 0;
+  const auto include = [&](const std::map<std::string, Mark>& marks) {
+    for (const auto& [dataset, mark] : marks) beyond = std::max(beyond, mark.iteration + 1);
+  };
+  for (const auto& [path, file] : files_) include(file.published);
+  if (in_doubt_) include(in_doubt_->marks);
+  return beyond;
+}
+
+bool Publisher::is_as_published(const std::string& path) {
+  recover();
+  const std::optional<Destinations::Look> look = destinations_.look_at(path);
+  return look && look->stamp == files_[path].stamp;
+}
+
+int Publisher::touches(const std::string& path) {
+  const bool is_touched = !is_as_published(path) && files_[path].stamp != 0;
+  return files_[path].touches + is_touched;
+}
+
+void Publisher::keep_counts(const std::string& job, const std::string& output_directory) {
+  counted_job_ = job;
+  output_directory_ = output_directory;
+  begin_count();
+}
+
+void Publisher::begin_count() {
+  const std::string path = count_path(output_directory_, counted_job_);
+  if (counted_job_.empty() || read_count(path)) return;
+  read_log();
+  write_count(path, highest_count_ + (in_doubt_ ? 1 : 0));
+}
+
+/// One that has no count has been emptied or made anew by its user.
+bool Publisher::is_put_back(const std::string& directory) const {
+  const auto known = counts_.find(directory);
+  if (known == counts_.end() || counted_job_.empty()) return false;
+  const std::optional<std::int64_t> found = read_count(count_path(directory, counted_job_));
+  return found && *found < known->second;
+}
+
+void Publisher::remove_counts() {
+  for (const auto& [directory, count] : std::exchange(counts_, {}))
+    remove_count(directory, counted_job_);
+}
+
+/// A count that has fallen is left so, for `finish` to find.
+Publisher::Counts Publisher::raise_counts(const std::string& path) const {
+  Counts raised;
+  if (counted_job_.empty()) return raised;
+  std::set<std::string> directories{directory_of(target_of(path))};
+  if (path.starts_with(output_directory_ + "/")) directories.insert(output_directory_);
+  // One number for all, since two names may lead to one directory.
+  const std::int64_t next = highest_count_ + 1;
+  for (const std::string& directory : directories)
+    if (!is_put_back(directory) && write_count(count_path(directory, counted_job_), next))
+      raised[directory] = next;
+  return raised;
+}
+
+std::string Publisher::word_of_put_back(const std::vector<job::Output>& last_writes) {
+  for (const auto& [directory, count] : counts_) {
+    if (!is_put_back(directory)) continue;
+    std::vector<std::string> lost;
+    for (const job::Output& write : last_writes) {
+      const std::string& path = write.file.path;
+      const bool is_inside =
+          path.starts_with(directory + "/") || directory_of(target_of(path)) == directory;
+      if (is_inside && has_published(write) && has_departed(write))
+        lost.push_back(to_string(Location{path, write.dataset}));
+    }
+    if (!lost.empty())
+      return fmt::format("what it wrote to {} was lost when {} was put back to an older state",
+                         name_several(lost), directory);
+  }
+  return "";
+}
+
+bool Publisher::has_lost(const std::vector<job::Output>& writes) {
+  const std::vector<job::Output> last_writes = job::last_writes(writes);
+  const auto is_lost = [&](const job::Output& write) {
+    return !has_published(write) && !destinations_.has(write.file);
+  };
+  return std::ranges::any_of(last_writes, is_lost) || !word_of_put_back(last_writes).empty();
 }
 
 void Publisher::resolve_doubt() {
@@ -95,10 +188,11 @@ void Publisher::believe(const Entry& entry) {
   File& file = files_[entry.candidate.file.path];
   for (const auto& [dataset, mark] : entry.marks) file.published[dataset] = mark;
   if (file.stamp != 0 && !entry.marks.contains("")) {
-    file.was_touched |= entry.candidate.old_stamp != file.stamp;
+    file.touches += entry.candidate.old_stamp != file.stamp;
     file.was_removed |= entry.candidate.old_stamp == 0;
   }
   file.stamp = entry.candidate.stamp;
+  for (const auto& [directory, count] : entry.counts) highest_count_ = counts_[directory] = count;
   ++entries_;
 }
 
@@ -117,6 +211,21 @@ void Publisher::publish_unsaved() {
   recover();
   admit_before(kAll);
   work(Merging::now);
+}
+
+std::vector<job::Output> Publisher::publish_saved(std::int64_t saved) {
+  recover();
+  admit_before(saved);
+  work(Merging::now);
+  std::vector<job::Output> rest;
+  for (const auto& [iteration, write] : unsaved_)
+    if (!write.waits) rest.push_back(write);
+  return rest;
+}
+
+void Publisher::publish_copies_of_unsaved() {
+  for (auto& [iteration, write] : unsaved_) write.is_kept = true;
+  publish_unsaved();
 }
 
 void Publisher::admit_before(std::int64_t iteration) {
@@ -144,7 +253,8 @@ bool Publisher::is_wanted(const File& file, const job::Output& write) {
   if (last == file.published.end() || write.number > last->second.number) return true;
   if (write.number < last->second.number) return false;
   return write.hash != last->second.hash ||
-         (write.file.name != last->second.name && !destinations_.look_at(write.file.path) &&
+         (write.file.name != last->second.name &&
+          (write.hash == 0 || !destinations_.look_at(write.file.path)) &&
           destinations_.has(write.file));
 }
 
@@ -280,7 +390,8 @@ void Publisher::replace(File& file, const std::vector<Placing>& steps) {
                                      .may_use_up = is_finishing_ || !last.is_kept})};
   entry.is_copy = entry.candidate.file.name != last.file.name;
   for (const auto [write, has_values] : steps)
-    if (has_values) entry.marks[write->dataset] = {write->number, write->hash, write->file.name};
+    if (has_values) entry.marks[write->dataset] = Mark::of(*write);
+  entry.counts = raise_counts(last.file.path);
   in_doubt_ = entry;
   log_.append(encoding::encode(entry));
   destinations_.rename(entry.candidate);
@@ -300,7 +411,8 @@ bool Publisher::has_published(const job::Output& write) {
   const File& file = files_[write.file.path];
   const auto last = file.published.find(write.dataset);
   return last != file.published.end() && last->second.number == write.number &&
-         last->second.hash == write.hash;
+         last->second.hash == write.hash &&
+         (write.hash != 0 || last->second.name == write.file.name);
 }
 
 void Publisher::finish(const std::vector<job::Output>& writes) {
@@ -323,7 +435,7 @@ void Publisher::finish(const std::vector<job::Output>& writes) {
       if (published.contains(write.dataset) && published[write.dataset].number > write.number)
         published.erase(write.dataset);
     } else if (destinations_.holds(write)) {  // The log is an old one.
-      published[write.dataset] = {write.number, write.hash, write.file.name};
+      published[write.dataset] = Mark::of(write);
     } else {
       lost.push_back(to_string(Location{write.file.path, write.dataset}));
     }
@@ -334,6 +446,7 @@ void Publisher::finish(const std::vector<job::Output>& writes) {
   if (!lost.empty())
     throw LostOutput(fmt::format("what it wrote to {} was lost before it could be put there",
                                  name_several(lost)));
+  if (const std::string word = word_of_put_back(last_writes); !word.empty()) throw LostOutput(word);
   replace_inputs();
   for (const job::Output& write : last_writes) {
     if (!has_published(write))
@@ -372,21 +485,24 @@ void Publisher::replace_inputs() {
   }
 }
 
+bool Publisher::has_departed(const job::Output& write) {
+  const std::optional<Destinations::Look> look = destinations_.look_at(write.file.path);
+  const File& file = files_[write.file.path];
+  if (!look) return true;
+  if (look->stamp == file.stamp && file.touches == 0) return false;
+  // Others may add to an HDF5 file.
+  return write.hash == 0 ? write.dataset.empty() || file.was_removed : !destinations_.holds(write);
+}
+
 std::string Publisher::word_of_departed(const std::vector<job::Output>& writes) {
   std::set<std::string> named, in_pieces, left_on_machines;
   std::vector<std::string> gone, changed, lacking;
   for (const job::Output& write : job::last_writes(writes)) {
     const std::string& path = write.file.path;
-    const std::optional<Destinations::Look> look = destinations_.look_at(path);
-    const File& file = files_[path];
     if (write.is_in_pieces) (write.shares_pieces ? in_pieces : left_on_machines).insert(path);
-    if (named.contains(path) || (look && look->stamp == file.stamp && !file.was_touched)) continue;
-    // Others may add to an HDF5 file.
-    if (look && (write.hash == 0 ? !write.dataset.empty() && !file.was_removed
-                                 : destinations_.holds(write)))
-      continue;
+    if (named.contains(path) || !has_departed(write)) continue;
     named.insert(path);
-    (look ? changed : gone).push_back(path);
+    (destinations_.look_at(path) ? changed : gone).push_back(path);
   }
   for (const std::string& path : in_pieces)
     if (!named.contains(path) && !left_on_machines.contains(path) &&

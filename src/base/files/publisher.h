@@ -91,6 +91,8 @@ class Destinations {
 class PublishingLog {
  public:
   virtual ~PublishingLog() = default;
+  /// The writes that were in place before the first entry.
+  virtual std::vector<job::Output> standing() { return {}; }
   virtual std::vector<std::string> read() { return {}; }
   /// Both are synced when they return.
   virtual void append(const std::string& /*entry*/) {}
@@ -122,6 +124,11 @@ class Publisher {
   Publisher(Destinations& destinations, PublishingLog& log)
       : destinations_(destinations), log_(log) {}
 
+  /// From now on it keeps counts (counts.h) under that name. The output directory gets its own at
+  /// once, so that any later backup has one.
+  void keep_counts(const std::string& job, const std::string& output_directory);
+  void remove_counts();
+
   /// Writes may be repeated, or left out if a later one of their series comes with them.
   void hear(std::vector<job::Output> writes);
 
@@ -131,16 +138,26 @@ class Publisher {
   void publish(std::int64_t saved, Merging merging = Merging::when_due);
   /// For a job that ends with an error: the same for all, but its last save remains of use.
   void publish_unsaved();
+  /// In two steps, for such a job that may go back to that save. The first returns the writes that
+  /// the second will publish. That leaves their staged files, since the checkpoint may list some.
+  std::vector<job::Output> publish_saved(std::int64_t saved);
+  void publish_copies_of_unsaved();
   /// For one that has finished, with its whole list. If it throws `LostOutput`, it has published
   /// all that it could, but replaced no input.
   void finish(const std::vector<job::Output>& writes);
+  /// Whether that is bound to throw `LostOutput`.
+  bool has_lost(const std::vector<job::Output>& writes);
 
   /// After an error that ends the job at that write: neither it nor a later one is tried again.
   void give_up_from(std::int64_t number);
 
-  /// What it has published, for a successor that has no log. That repeats all later writes.
-  std::string memory() const;
-  void recall(const std::string& memory);
+  std::size_t logged_entries();
+  /// The first iteration that ends after all the writes that have been published.
+  std::int64_t beyond_published();
+  /// How often it has seen that somebody else had changed the file, with a look at it now.
+  int touches(const std::string& path);
+  /// Whether the very file that it last put there is there, unchanged.
+  bool is_as_published(const std::string& path);
 
   bool has_put_off(const std::string& path) const { return put_off_.contains(path); }
   bool has_published(const job::Output& write);
@@ -153,20 +170,20 @@ class Publisher {
     std::int64_t number = 0;
     std::uint64_t hash = 0;
     std::string name;
-    TESSEL_FIELDS(number, hash, name)
+    std::int64_t iteration = 0;
+    static Mark of(const job::Output& write) {
+      return {write.number, write.hash, write.file.name, write.iteration};
+    }
+    TESSEL_FIELDS(number, hash, name, iteration)
   };
+  using Counts = std::map<std::string, std::int64_t>;  // By directory.
   struct Entry {
     Candidate candidate;
     std::map<std::string, Mark> marks;  // By dataset.
     bool is_copy = false;               // The candidate is none of the staged files.
-    TESSEL_FIELDS(candidate, marks, is_copy)
+    Counts counts;
+    TESSEL_FIELDS(candidate, marks, is_copy, counts)
   };
-  struct Remembered {
-    std::map<std::string, Mark> published;
-    std::uint64_t stamp = 0;
-    TESSEL_FIELDS(published, stamp)
-  };
-  using Memory = std::map<std::string, Remembered>;  // By path.
   struct Series {
     job::Output latest;
     /// A worker may remove `latest` before the next is heard of, but never an HDF5 series' first.
@@ -184,11 +201,13 @@ class Publisher {
     std::optional<std::uint64_t> awaited_stamp;
     /// Between two of the job's merges. Its earlier datasets may then be missing from the later
     /// one.
-    bool was_touched = false, was_removed = false;
+    int touches = 0;
+    bool was_removed = false;
     Clock::duration last_merge{};
   };
 
   void bring_forward_those_before(const job::Output& write);
+  void read_log();
   void recover();
   void resolve_doubt();
   void believe(const Entry& entry);
@@ -201,12 +220,20 @@ class Publisher {
   void work(Merging merging);
   bool is_due(const std::string& path, const File& file);
   std::vector<Placing> steps_for(const File& file, std::int64_t before = kAll);
+  void begin_count();
+  bool is_put_back(const std::string& directory) const;
+  Counts raise_counts(const std::string& path) const;
+  bool has_departed(const job::Output& write);
+  std::string word_of_put_back(const std::vector<job::Output>& last_writes);
   void replace_inputs();
   void publish_file(File& file);
   void replace(File& file, const std::vector<Placing>& steps);
 
   Destinations& destinations_;
   PublishingLog& log_;
+  std::string counted_job_, output_directory_;
+  Counts counts_;
+  std::int64_t highest_count_ = 0;
   bool has_recovered_ = false, is_finishing_ = false;
   std::size_t entries_ = 0;  // Those of the log that are beyond doubt.
   std::optional<Entry> in_doubt_;

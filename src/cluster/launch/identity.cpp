@@ -9,6 +9,8 @@
 #include "base/stored_format.h"
 #include "base/version.h"
 #include "cluster/launch/ledger.h"
+#include "cluster/launch/publishing.h"
+#include "cluster/launch/restart/points.h"
 #include "compiler/plan/plan.h"
 
 namespace tessel::launch {
@@ -42,6 +44,18 @@ std::vector<std::string> changed_parameters(const Json& before, const Json& now)
     }
   }
   return changes;
+}
+
+/// JSON has the same character for all bytes that are not UTF-8, so terms with any are hashed too.
+Json other_bytes(const job::Job& job) {
+  std::map<std::string, std::string> texts{{"--input", job.input_directory},
+                                           {"--output", job.output_directory}};
+  for (const auto& [name, value] : job.parameters) texts["the parameter `" + name + "`"] = value;
+  for (const auto& [name, path] : job.bindings) texts["--bind " + name] = path;
+  Json hashes = Json::object();
+  for (const auto& [name, text] : texts)
+    if (Json::parse(to_line(text)) != text) hashes[name] = hexadecimal(hash_text(text));
+  return hashes;
 }
 
 struct Term {
@@ -91,6 +105,12 @@ std::vector<std::string> changes(const Json& before, const Json& now) {
                                 now["program"].get<std::string>()));
   }
   std::ranges::move(changes_in(kFixedTerms, before, now), std::back_inserter(found));
+  if (found.empty()) {
+    const Json bytes = before.value("other_bytes", Json::object());
+    for (const auto& [name, hash] : now.at("other_bytes").items())
+      if (bytes.value(name, "") != hash)
+        found.push_back(name + " has changed, in bytes that are not UTF-8");
+  }
   if (differs("version"))
     found.push_back(fmt::format("it needs a build of commit {}, in any folder",
                                 before.value("commit", "unknown")));
@@ -110,14 +130,33 @@ std::vector<Json::json_pointer> paths_in(const Json& description) {
   return paths;
 }
 
+/// Where the path is if it has moved with the job's directory.
+std::string moved_along(const fs::path& job_directory, const Json& description,
+                        const std::string& old_path) {
+  fs::path from = description.value("job", ""), to = job_directory;
+  if (from == to) return old_path;
+  while (from.has_filename() && from.filename() == to.filename()) {
+    from = from.parent_path();
+    to = to.parent_path();
+  }
+  const std::string start = from / "";
+  if (!(old_path + "/").starts_with(start)) return old_path;
+  return old_path.size() > start.size() ? to / old_path.substr(start.size()) : to;
+}
+
 /// Makes `earlier` agree with the request wherever that has followed the job's directory.
 void follow_move(Request& request, Json& earlier) {
   if (earlier.value("version", "") != version()) return;
-  const Json moved = as_moved_to(request.job_directory, earlier);
-  if (moved == earlier) return;
   const Json now = describe(request), before = earlier;
-  for (const Json::json_pointer& path : paths_in(before))
-    if (now.contains(path) && now[path] == moved[path]) earlier[path] = moved[path];
+  if (now["job"] == before.value("job", "")) return;
+  // The old names may have been given to other things.
+  const bool has_left =
+      request.job_folder && !has_hidden_files(request.job_folder, before.at("output"));
+  for (const Json::json_pointer& path : paths_in(before)) {
+    const std::string moved = has_left ? moved_along(request.job_directory, before, before[path])
+                                       : as_moved_to(request.job_directory, before, before[path]);
+    if (now.contains(path) && now[path] == moved) earlier[path] = moved;
+  }
   if (earlier == before) return;
   request.first_terms = fixed_terms_hash(before);
   if (is_plan_of(before, plan::decode(request.job.executable.plan)) &&
@@ -136,6 +175,12 @@ void require_same_job(const Request& request, Json earlier, Approach approach) {
   const std::string directory = request.job_directory;
   const Json now = describe(request);
   if (approach == Approach::rerun) earlier["output"] = now["output"];
+  const bool is_local = !earlier.value("checkpoints", false) && approach != Approach::attach;
+  // A restart point has the history of the tunables itself.
+  for (const std::string& name : is_local ? request.tunables : std::set<std::string>()) {
+    earlier["parameters"].erase(name);
+    if (now["parameters"].contains(name)) earlier["parameters"][name] = now["parameters"][name];
+  }
   for (const auto& [name, value] : request.tuned)
     if (!earlier.value("checkpoints", false) && earlier.at("parameters").value(name, "") != value)
       throw Refusal(
@@ -157,7 +202,7 @@ void require_same_job(const Request& request, Json earlier, Approach approach) {
                     fmt::join(found, "\n  - "), directory));
   }
   const int before = earlier.at("processes");
-  if (before != request.job.processes && !request.allow_resize) {
+  if (before != request.job.processes && !request.allow_resize && !is_local) {
     throw Refusal(fmt::format(
         "refusing to resume the job in {} on {} processes, because it ran on {}. Use -n {}, or add "
         "--allow-resize, which gives the same results.",
@@ -178,7 +223,7 @@ Json describe(const Request& request) {
   std::error_code if_removed;
   // Read back, so that text which is not UTF-8 compares equal to its stored form.
   return Json::parse(
-      to_line({{"format", kStoredFormat},
+      to_line({{"format", kDirectoryFormat},
                {"program", request.program},
                {"sources", sources},
                {"command", request.command},
@@ -216,6 +261,7 @@ Json describe(const Request& request) {
                {"archive", request.saves() ? request.archive : ""},
                {"pieces", job.pieces},
                {"ports", request.machines.ports},
+               {"other_bytes", other_bytes(job)},
                {"bindings", job.bindings}}));
 }
 
@@ -244,24 +290,40 @@ files::Places places_in(const Json& description) {
   return {description.at("input"), description.at("output"), description.at("bindings")};
 }
 
+std::string as_moved_to(const fs::path& job_directory, const Json& description,
+                        const std::string& old_path) {
+  const std::string moved = moved_along(job_directory, description, old_path);
+  if (moved == old_path) return old_path;
+  const std::string old_file = files::locate(old_path).path;
+  std::error_code ignored;
+  const bool has_moved =
+      !status_if_present(old_file) || fs::equivalent(old_file, files::locate(moved).path, ignored);
+  return has_moved ? moved : old_path;
+}
+
 Json as_moved_to(const fs::path& job_directory, Json description) {
-  fs::path from = description.value("job", ""), to = job_directory;
-  if (from == to) return description;
-  while (from.has_filename() && from.filename() == to.filename()) {
-    from = from.parent_path();
-    to = to.parent_path();
-  }
-  for (const Json::json_pointer& pointer : paths_in(description)) {
-    const std::string old = description[pointer], start = from / "";
-    if (!(old + "/").starts_with(start)) continue;
-    const std::string moved = old.size() > start.size() ? to / old.substr(start.size()) : to;
-    const std::string old_file = files::locate(old).path;
-    std::error_code ignored;
-    if (!status_if_present(old_file) ||
-        fs::equivalent(old_file, files::locate(moved).path, ignored))
-      description[pointer] = moved;
-  }
+  for (const Json::json_pointer& pointer : paths_in(description))
+    description[pointer] = as_moved_to(job_directory, description, description[pointer]);
   return description;
+}
+
+files::Places places_after_move(Request request, Json earlier) {
+  follow_move(request, earlier);
+  return places_in(earlier);
+}
+
+std::uint64_t portable_terms_hash(const Request& request) {
+  Json description = describe(request);
+  for (const std::string& name : request.tunables) description["parameters"].erase(name);
+  constexpr Term kTerms[] = {{"program_hash"}, {"parameters"},       {"version"},
+                             {"tiles"},        {"pieces"},           {"fusion"},
+                             {"trap_nan"},     {"flush_subnormals"}, {"read_whole"},
+                             {"start_sparse"}, {"have_vast_side"}};
+  return hash_of(kTerms, description, 0);
+}
+
+std::string name_of_build_hold(const Request& request) {
+  return hexadecimal(hash_text(request.job_directory.string()));
 }
 
 bool has_same_terms(Request request, const Json& running) {
@@ -304,8 +366,10 @@ Json describe_attached(const Request& request, const Json& running) {
 
 void recall_formats(Request& request) {
   if (request.job_directory.empty() || !Ledger::is_in(request.job_directory)) return;
-  const auto earlier = Ledger::find(request.job_directory).description();
-  if (earlier && earlier->value("checkpoints", false) &&
+  const Ledger ledger = Ledger::find(request.job_directory);
+  const auto earlier = ledger.description();
+  if (earlier &&
+      (earlier->value("checkpoints", false) || RestartPoints::is_one_in(*ledger.folder())) &&
       earlier->at("program_hash") == hexadecimal(request.program_hash)) {
     request.read_whole = earlier->value("read_whole", request.read_whole);
     request.start_sparse = earlier->value("start_sparse", request.start_sparse);
@@ -332,12 +396,10 @@ void settle(Request& request, const std::optional<Json>& earlier, Approach appro
   }
   if (earlier) {
     Json before = *earlier;
-    if (before.value("checkpoints", false)) {
-      recall_tunables(request, before.at("parameters"));
-      job.first_period_s = before.value("first_save_period", job.first_period_s);
-    }
+    if (before.value("checkpoints", false)) recall_tunables(request, before.at("parameters"));
+    job.first_period_s = before.value("first_save_period", job.first_period_s);
     if (!before.value("first_terms", "").empty()) request.first_terms = fixed_terms_hash(before);
-    if (approach == Approach::resume) follow_move(request, before);
+    if (approach != Approach::attach) follow_move(request, before);
     require_same_job(request, std::move(before), approach);
   }
 

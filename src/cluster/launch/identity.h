@@ -27,13 +27,23 @@ std::uint64_t fixed_terms_hash(const Json& description);
 /// Of the settings too. A keeper follows no coordinator that has another.
 std::uint64_t terms_hash(const Request& request);
 
+/// Of those that stay the same through a move and a change to a tunable. A restart point holds it.
+std::uint64_t portable_terms_hash(const Request& request);
+/// Under which the submitter keeps the job's build (base/kept_build.h). Its nodes have their own.
+std::string name_of_build_hold(const Request& request);
+
 /// Wherever it was compiled, and so whatever the paths of its libraries.
 bool is_plan_of(const Json& description, plan::Plan plan);
 
 files::Places places_in(const Json& description);
+/// Those of an earlier job, as far as the request has followed it in a move.
+files::Places places_after_move(Request request, Json earlier);
 /// The description of a job whose directory is now there. Each of its paths changes likewise, if
 /// the old one is gone.
 Json as_moved_to(const std::filesystem::path& job_directory, Json description);
+/// The same for one path of the job with that description.
+std::string as_moved_to(const std::filesystem::path& job_directory, const Json& description,
+                        const std::string& old_path);
 
 /// What a command does with the job that it finds.
 enum class Approach { attach, resume, rerun };

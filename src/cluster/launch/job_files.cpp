@@ -7,14 +7,19 @@
 
 #include "base/encoding.h"
 #include "base/files/fingerprint.h"
+#include "base/files/hdf5.h"
 #include "base/files/listing.h"
 #include "base/files/paths.h"
+#include "base/sealed.h"
+#include "cluster/launch/child.h"
+#include "cluster/node/moves.h"
+#include "runtime/loaded_kernels.h"
 
 namespace tessel::launch {
 
 namespace {
 
-constexpr char kEarlierOutputs[] = "outputs.earlier";
+constexpr char kEarlierOutputs[] = "outputs.earlier", kDoubtedInputs[] = "inputs.doubted";
 
 files::Names outputs_of_all_runs(const Ledger& ledger, const job::Summary& summary) {
   const auto earlier =
@@ -24,35 +29,116 @@ files::Names outputs_of_all_runs(const Ledger& ledger, const job::Summary& summa
   return files::united(earlier.value_or(files::Names()), latest);
 }
 
+job::Inputs doubted_inputs(const OwnFolder& folder) {
+  return node::relocation_in(folder)(
+      decode_sealed<job::Inputs>(folder.read(kDoubtedInputs).value_or("")).value_or(job::Inputs()));
+}
+
+using Libraries = std::map<std::string, std::string>;  // Their paths, by `Input::called`.
+
+/// Those that a worker would load if it started here and now. There are none if it could not.
+Libraries libraries_here(const job::Job& job) {
+  const auto load = [&] {
+    return encoding::encode(
+        runtime::LoadedKernels(job, plan::decode(job.executable.plan)).libraries());
+  };
+  const std::optional<std::string> answer = answer_of_child(load, std::chrono::minutes(10));
+  return encoding::decode<Libraries>(answer.value_or("")).value_or(Libraries());
+}
+
+/// What is wrong with each input that has changed, by its name. A library's name may lead to
+/// another folder than it did.
+std::map<std::string, std::string> changes_of(const job::Inputs& inputs, const Request& request,
+                                              const std::vector<std::string>& outputs) {
+  const bool runs_here = request.machines.launcher == Launcher::none ||
+                         request.machines.launcher == Launcher::simulated;
+  std::optional<Libraries> libraries;
+  std::map<std::string, std::string> changes;
+  for (const auto& [name, read] : inputs) {
+    job::Input input = read;
+    if (input.kind == job::Input::Kind::library) {
+      if (read.is_system_library() && !runs_here) continue;
+      if (!libraries) libraries = libraries_here(request.job);
+      if (libraries->contains(name)) input.path = libraries->at(name);
+      // Workers with checkpoints check those themselves.
+      if (read.is_system_library() && input.is_system_library() && !request.keeps_points())
+        continue;
+    }
+    try {
+      files::expect_unchanged(input, outputs);
+    } catch (const UserError& change) {
+      changes[name] = change.what();
+    }
+  }
+  return changes;
+}
+
 }  // namespace
 
 void remember_outputs(const Ledger& ledger, const job::Summary& summary) {
   ledger.folder()->replace(kEarlierOutputs, encoding::encode(outputs_of_all_runs(ledger, summary)));
 }
 
-void require_unchanged_inputs(const Ledger& ledger, bool has_results) {
-  const job::Inputs inputs = ledger.inputs().read();
-  if (inputs.empty()) return;
-  const std::vector<std::string> outputs = ledger.summary().value_or(job::Summary{}).outputs;
-  std::set<std::string> replaced;
-  if (has_results)
-    for (const std::string& path : outputs) replaced.insert(files::entry_of(path));
-  const auto is_replaced = [&](const std::string& path) {
-    return replaced.contains(files::entry_of(path));
+job::Inputs replaced_inputs(const Ledger& ledger, const job::Summary& summary) {
+  job::Inputs inputs = ledger.inputs().read();
+  if (inputs.empty()) return {};
+  std::map<std::string, std::vector<std::string>> written;  // The datasets, by file.
+  for (const job::Output& write : summary.contents)
+    written[files::entry_of(write.file.path)].push_back(write.dataset);
+  const auto is_written = [&](const std::string& path) {
+    return written.contains(files::entry_of(path));
   };
-  try {
-    for (const auto& [name, input] : inputs) {
-      if (input.is_system_library() || is_replaced(input.path)) continue;
-      if (input.kind == job::Input::Kind::linked_dataset &&
-          std::ranges::any_of(files::linked_files({input.path, input.chosen}), is_replaced))
-        continue;
-      files::expect_unchanged(input, outputs);
+  const auto is_replaced = [&](const job::Input& input) {
+    if (input.kind == job::Input::Kind::linked_dataset &&
+        std::ranges::any_of(files::linked_files({input.path, input.chosen}), is_written))
+      return true;
+    if (!is_written(input.path)) return false;
+    const std::vector<std::string>& datasets = written.at(files::entry_of(input.path));
+    const std::string name = (std::filesystem::path("/") / input.chosen).lexically_normal();
+    if (!input.is_part_of_file() || datasets.front().empty() ||
+        std::ranges::count(datasets, name) > 0)
+      return true;
+    try {
+      return !files::aliases_among({input.path, name}, datasets).empty();
+    } catch (const std::runtime_error&) {
+      return false;  // It is gone, or has changed.
     }
-  } catch (const UserError& change) {
-    throw Refusal(
-        fmt::format("{}. If the job has done with that input, moving the file away lets it go on",
-                    change.what()));
-  }
+  };
+  std::erase_if(inputs, [&](const auto& entry) { return !is_replaced(entry.second); });
+  return inputs;
+}
+
+job::Inputs changed_among(const job::Inputs& inputs, const Request& request) {
+  job::Inputs changed;
+  for (const auto& [name, what] : changes_of(inputs, request, {})) changed[name] = inputs.at(name);
+  return changed;
+}
+
+void require_unchanged_inputs(const Request& request, bool has_results) {
+  const Ledger ledger(request.job_folder);
+  job::Inputs inputs = ledger.inputs().read();
+  if (inputs.empty()) return;
+  const job::Summary summary = ledger.summary().value_or(job::Summary{});
+  if (has_results)
+    for (const auto& [name, input] : replaced_inputs(ledger, summary)) inputs.erase(name);
+  if (const auto changes = changes_of(inputs, request, summary.outputs); !changes.empty())
+    throw Refusal(changes.begin()->second +
+                  ". If the job has done with that input, moving the file away lets it go on");
+}
+
+void doubt_inputs(const Ledger& ledger) {
+  job::Inputs inputs = ledger.inputs().read();
+  if (inputs.empty()) return;
+  inputs.merge(doubted_inputs(*ledger.folder()));
+  ledger.folder()->replace(kDoubtedInputs, encode_sealed(inputs));
+  ledger.inputs().clear();
+}
+
+job::Inputs outdated_inputs(const Request& request) {
+  job::Inputs doubted = doubted_inputs(*request.job_folder);
+  if (doubted.empty()) return {};
+  for (const auto& [name, input] : Ledger(request.job_folder).inputs().read()) doubted.erase(name);
+  return changed_among(doubted, request);
 }
 
 void require_no_new_matches(const Ledger& ledger, const job::Summary& summary) {
@@ -82,28 +168,26 @@ std::optional<job::Input> missing_input(const Ledger& ledger) {
   return std::nullopt;
 }
 
-std::optional<job::Output> output_at_risk(const Ledger& ledger, const job::Summary& summary) {
-  const std::int64_t saved = ledger.state().value_or(RunState{}).saved;
-  for (const job::Output& output : job::last_writes(summary.contents)) {
-    if (output.revision > 0 && output.iteration >= saved && files::no_longer_held({output}).empty())
-      return output;
-  }
-  return std::nullopt;
-}
-
-LostOutputs lost_outputs(const job::Summary& summary) {
-  LostOutputs lost = LostOutputs::none;
+Results results_of(const job::Summary& summary) {
+  using enum life::LostOutputs;
+  Results results{job::last_writes(summary.contents)};
+  std::set<std::int64_t> lost;
   for (const job::Output& output : files::no_longer_held(summary.contents)) {
-    if (output.iteration < summary.iterations) return LostOutputs::earlier;
-    lost = LostOutputs::last;
+    lost.insert(output.number);
+    results.lost = std::max(results.lost, output.iteration < summary.iterations ? earlier : last);
   }
-  return lost;
+  std::erase_if(results.standing,
+                [&](const job::Output& write) { return lost.contains(write.number); });
+  return results;
 }
 
 std::optional<std::string> HeardInputs::hear(const std::vector<job::Input>& inputs) {
   for (const job::Input& input : inputs) {
     if (const job::Input* earlier = job::contradiction(known_, input))
       return job::refusal_of(*earlier);
+    if (const auto old = outdated_.find(input.name());
+        old != outdated_.end() && old->second.hash == input.hash)
+      return job::refusal_of(input);
     if (known_.emplace(input.name(), input).second) unlisted_.push_back(input);
   }
   list_all();

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/launch/ledger.h"
+#include "cluster/life/history.h"
 #include "cluster/node/input_list.h"
 
 namespace tessel::launch {
@@ -12,7 +13,16 @@ namespace tessel::launch {
 /// Throws a Refusal if anything that the job has read is now different on this machine. The workers
 /// look only when they start, so this is for a command that attaches or reruns. If the job
 /// `has_results` that stand, the inputs that those have replaced are left out.
-void require_unchanged_inputs(const Ledger& ledger, bool has_results);
+void require_unchanged_inputs(const Request& request, bool has_results);
+/// Those of `inputs` that are now different on this machine.
+job::Inputs changed_among(const job::Inputs& inputs, const Request& request);
+/// Those that a finished job has read and then replaced.
+job::Inputs replaced_inputs(const Ledger& ledger, const job::Summary& summary);
+/// For a job that has failed before it printed anything, whose user may mend a bad input. From now
+/// on its inputs count only if a checkpoint lists them.
+void doubt_inputs(const Ledger& ledger);
+/// Those in doubt that have changed.
+job::Inputs outdated_inputs(const Request& request);
 
 /// Throws a Refusal if a finished job's `glob` or `exists` would now find another input.
 void require_no_new_matches(const Ledger& ledger, const job::Summary& summary);
@@ -22,21 +32,18 @@ void remember_outputs(const Ledger& ledger, const job::Summary& summary);
 /// One that the job has read, and that this machine does not have. Only the machines may ever have.
 std::optional<job::Input> missing_input(const Ledger& ledger);
 
-/// One that stands, and that a run from the last checkpoint may first give earlier values.
-std::optional<job::Output> output_at_risk(const Ledger& ledger, const job::Summary& summary);
-
-/// Which of a finished job's outputs are no longer what it wrote.
-enum class LostOutputs {
-  none,
-  last,     // Only some that it wrote after its last iteration, so any checkpoint will bring them.
-  earlier,  // It must run from the start.
+/// A finished job's last writes.
+struct Results {
+  std::vector<job::Output> standing;  // Those that their files still hold.
+  life::LostOutputs lost = life::LostOutputs::none;
 };
-LostOutputs lost_outputs(const job::Summary& summary);
+Results results_of(const job::Summary& summary);
 
 /// Lists the inputs of which the keeper hears.
 class HeardInputs {
  public:
-  explicit HeardInputs(const Ledger& ledger) : list_(ledger.inputs()), known_(list_.read()) {}
+  HeardInputs(const Ledger& ledger, job::Inputs outdated)
+      : list_(ledger.inputs()), known_(list_.read()), outdated_(std::move(outdated)) {}
 
   /// Returns why the job must be refused, if an earlier epoch read something else.
   std::optional<std::string> hear(const std::vector<job::Input>& inputs);
@@ -45,7 +52,7 @@ class HeardInputs {
 
  private:
   node::InputList list_;
-  job::Inputs known_;
+  job::Inputs known_, outdated_;
   std::vector<job::Input> unlisted_;
 };
 

@@ -7,10 +7,13 @@
 
 #include <csignal>
 
+#include <thread>
 #include "base/kept_build.h"
 #include "cluster/launch/allocation.h"
 #include "cluster/launch/client.h"
 #include "cluster/launch/fleet.h"
+#include "cluster/launch/frontier.h"
+#include "cluster/launch/identity.h"
 #include "cluster/launch/inquiry.h"
 #include "cluster/launch/job_files.h"
 #include "cluster/launch/ledger_writer.h"
@@ -22,6 +25,8 @@
 #include "cluster/life/keeping.h"
 #include "cluster/net/background.h"
 #include "cluster/net/frames.h"
+#include "cluster/node/litter.h"
+#include "cluster/node/move_watch.h"
 
 namespace tessel::launch {
 namespace {
@@ -43,6 +48,7 @@ class Keeper {
         writer_(writer),
         synced_lines_(writer.log_length().lines),
         state_{.run = request.run,
+               .begun = writer.begun(),
                .launcher = request.machines.launcher,
                .machines = request.machines.count,
                .spares = request.machines.spares,
@@ -71,11 +77,15 @@ class Keeper {
       if (job && client_ && job->tunings.size() > client_->watcher().changes()) pass_on_changes();
       hear(hears::Tick{job, writer_.has_lost_directory()});
     });
+    const net::Wait beat = loop_.every(1s, [this] { writer_.beat(); });
     loop_.run();
     net::ignore_for_good(SIGTERM);
     const auto job = ledger_.book().state_if_readable();
-    const bool is_over = !request_.saves() || (job && job->is_finished() &&
-                                               (request_.tunables.empty() || request_.is_unnamed));
+    const bool is_over =
+        !request_.saves() ||
+        (job && job->is_finished() &&
+         (request_.is_unnamed ||
+          (request_.tunables.empty() && !ledger_.summary().value_or(job::Summary{}).has_pieces)));
     if (build_) build_->leave(is_over ? BuildHold::Job::is_over : BuildHold::Job::may_resume);
   }
 
@@ -111,7 +121,7 @@ class Keeper {
                     told(), handlers(), std::bind_front(&Keeper::follow_restart, this));
     if (live && !(live->machines.empty() && live->joining.empty()))
       say("attached to the running job");
-    build_.emplace(client_->directory().keys_name(), request_.job_directory);
+    build_.emplace(name_of_build_hold(request_), request_.job_directory);
     build_->await_copy();  // A node may find another build installed, which must hand it over.
     hears::Start start{writer_.found(), live.has_value()};
     if (launcher != Launcher::slurm)
@@ -121,10 +131,13 @@ class Keeper {
     start.machines.erase("");
     hear(std::move(start));
     if (request_.saves()) ledger_.sync();  // While the nodes start. They get no job before it ends.
+    if (request_.saves()) publishing_.begin_counts();
   }
 
-  protocol::Watcher::Told told() const {
+  protocol::Watcher::Told told() {
     protocol::Watcher::Told told{synced_lines_, ledger_.last_told_save()};
+    if (request_.saves() && !request_.tunables.empty())
+      told.frontier = Frontier(ledger_.folder()).place().after({publishing_.beyond_published()});
     // A user who starts the nodes again by hand means the job to go on.
     if (writer_.found().run == request_.run && request_.machines.launcher != Launcher::user)
       for (const std::uint64_t keeper : writer_.found().keepers)
@@ -289,7 +302,12 @@ class Keeper {
   }
 
   bool act(const does::SyncLog&) { return inputs_.list_all() && writer_.settle_log(); }
-  bool act(const does::RecordEnd& end) { return writer_.record_end(end.outcome); }
+  bool act(const does::RecordEnd& end) {
+    if (end.outcome.status == ExitStatus::done && request_.saves() &&
+        publishing_.has_lost(end.outcome.summary))
+      client_->watcher().keep_checkpoint();
+    return writer_.record_end(end.outcome);
+  }
 
   void act(const does::RestoreTerms&) {
     if (earlier_) ledger_.describe(*earlier_);
@@ -298,14 +316,24 @@ class Keeper {
   void act(const does::LeaveSigns&) { reception_->leave_sign(); }
 
   void act(const does::ShutOut&) {
+    if (writer_.is_superseded()) act(does::Vanish{});
     client_->directory().mark_end();
     reception_->close();
   }
 
+  /// Of a directory that is lost. The job could then resume, and would need its staged files.
+  bool may_have_moved() {
+    if (!request_.saves() || request_.is_unnamed) return false;
+    for (int tries = 0; tries < 100 && !node::is_removed(*ledger_.folder()); ++tries)
+      std::this_thread::sleep_for(10ms);
+    return !move_watch_.rules_out_a_move();
+  }
+
   void act(const does::Conclude& end) {
+    if (writer_.is_superseded()) act(does::Vanish{});
     if (reception_) reception_->leave();
     if (writer_.has_lost_directory()) {
-      publishing_.abandon();
+      if (!may_have_moved()) publishing_.abandon();
       hear(hears::Concluded{end.outcome});
     } else {
       hear(hears::Concluded{
@@ -320,7 +348,8 @@ class Keeper {
   const Request& request_;
   const std::optional<Json>& earlier_;
   Ledger ledger_;
-  HeardInputs inputs_{ledger_};
+  node::MoveWatch move_watch_{*ledger_.folder()};
+  HeardInputs inputs_{ledger_, request_.outdated_inputs};
   LedgerWriter& writer_;
   std::int64_t synced_lines_;
   bool is_syncing_ = false;

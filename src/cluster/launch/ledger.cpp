@@ -7,8 +7,13 @@
 
 #include <sstream>
 
+#include <thread>
+#include "base/address.h"
 #include "base/hash.h"
 #include "base/stored_format.h"
+#include "base/version.h"
+#include "cluster/launch/frontier.h"
+#include "cluster/launch/log_file.h"
 #include "cluster/net/keys.h"
 #include "cluster/node/moves.h"
 
@@ -57,6 +62,18 @@ std::optional<Value> read_json(const OwnFolder& folder, const char* name) {
   }
 }
 
+std::string checksum_of(Json description) {
+  description.erase("checksum");
+  return fmt::format("{:016x}", hash_text(to_line(description)));
+}
+
+/// That of another build is only ever shown, and never gone on from.
+bool is_intact(const Json& description) {
+  return description.contains("checkpoints") &&
+         (description.value("version", Json()) != version() ||
+          description.value("checksum", Json()) == checksum_of(description));
+}
+
 Json record_of_end(const OwnFolder& folder) {
   const Json record =
       Json::parse(folder.read("summary.json").value_or(""), nullptr, /*allow_exceptions=*/false);
@@ -80,10 +97,27 @@ std::optional<off_t> locked_length(const OwnFolder& folder, off_t byte) {
   return file && range.l_type != F_UNLCK ? std::optional(range.l_len) : std::nullopt;
 }
 
+bool is_running_here(const RunState& keeper) {
+  std::error_code ignored;
+  return keeper.boot == read_or_nothing("/proc/sys/kernel/random/boot_id") &&
+         !fs::read_symlink(fmt::format("/proc/{}/exe", keeper.pid), ignored).empty();
+}
+
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, iteration, saved, at_stake, first_event, events,
-                                   life, host, boot, pid, workers, stalls, spot, rate)
+                                   life, host, boot, pid, workers, stalls, spot, rate, logged, beat)
+
+std::string LogLength::text() const {
+  const std::string numbers = fmt::format("{} {} {}", lines, bytes, hash);
+  return fmt::format("{} {}\n", numbers, hash_text(numbers));
+}
+
+std::optional<LogLength> LogLength::parse(const std::string& text) {
+  LogLength length;
+  std::istringstream(text) >> length.lines >> length.bytes >> length.hash;
+  return length.text() == text ? std::optional(length) : std::nullopt;
+}
 
 bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& file) {
   struct stat named, open;
@@ -129,6 +163,7 @@ void Ledger::require_format() const {
   const Json job =
       Json::parse(folder_->read("job.json").value_or(""), nullptr, /*allow_exceptions=*/false);
   const bool is_numbered = job.contains("format") && job["format"].is_number_unsigned();
+  if (is_numbered && job["format"] == kDirectoryFormat) return;
   // Whoever needs one that is damaged will say so.
   if (is_numbered || job.contains("program_hash"))
     require_stored_format(is_numbered ? job["format"].get<std::uint64_t>() : 0,
@@ -141,8 +176,11 @@ std::optional<Json> Ledger::description() const {
   Json description = Json::parse(*text, nullptr, /*allow_exceptions=*/false);
   if (!description.contains("program_hash")) {
     throw UserError(folder_->path("job.json") +
-                    " is damaged or not Tessel's; choose another --job directory");
+                    " is damaged or not Tessel's; put it back, or choose another --job directory");
   }
+  if (!is_intact(description))
+    throw Refusal(folder_->path("job.json") +
+                  " has been edited or damaged; put it back, or choose another --job directory");
   return description;
 }
 
@@ -188,7 +226,8 @@ std::vector<SourceFile> Ledger::kept_sources(const Json& description) const {
   return sources;
 }
 
-void Ledger::describe(const Json& description) const {
+void Ledger::describe(Json description) const {
+  description["checksum"] = checksum_of(description);
   const std::string text = description.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
   if (folder_->read("job.json") != text) folder_->replace("job.json", text);
 }
@@ -225,7 +264,12 @@ void Ledger::set_state(const RunState& state) const {
 }
 
 std::optional<job::Summary> Ledger::summary() const {
-  return read_json<job::Summary>(*folder_, "summary.json");
+  std::optional<job::Summary> summary = read_json<job::Summary>(*folder_, "summary.json");
+  if (!summary) return std::nullopt;
+  const files::Relocation moved = node::relocation_in(*folder_);
+  for (std::string& path : summary->outputs) path = moved(path);
+  for (job::Output& write : summary->contents) write.file.path = moved(write.file.path);
+  return summary;
 }
 
 std::optional<Json> Ledger::finished_as() const {
@@ -262,35 +306,70 @@ std::int64_t Ledger::last_told_save() const {
   return iteration;
 }
 
+LogLength Ledger::log_length() const {
+  const std::optional<std::string> text = folder_->read(kLogLength);
+  if (const auto length = LogLength::parse(text.value_or(""))) return *length;
+  if (const auto copy = LogLength::parse(progress().value_or(RunState{}).logged)) return *copy;
+  if (!text) return {};
+  throw Refusal(fmt::format(
+      "{} is damaged, so it is not known how much of the log stands. Put it back, or copy the log "
+      "elsewhere and remove that file",
+      folder_->path(kLogLength)));
+}
+
 bool Ledger::has_whole_log() const {
-  const std::string length = folder_->read(kLogLength).value_or("");
-  if (record_of_end(*folder_).value("log_length", "") != length) return false;
-  std::int64_t lines = 0, bytes = 0;
-  std::istringstream(length) >> lines >> bytes;
-  return bytes == 0 || std::ranges::any_of(std::array{kPrinted, kLog}, [&](const char* name) {
-           const auto file = folder_->open_if_present(name, O_RDONLY);
-           return file && file->size() >= bytes;
-         });
+  const std::string at_end = record_of_end(*folder_).value("log_length", "");
+  const LogLength length = LogLength::parse(at_end).value_or(LogLength{});
+  if (!LogFile::is_whole(*folder_, length)) return false;
+  // A keeper that was cut off may have put an older one back.
+  if (!at_end.empty() && folder_->read(kLogLength) != at_end) folder_->replace(kLogLength, at_end);
+  return true;
 }
 
 void Ledger::clear() const {
   if (const life::JobState now = book_.state(); now.finish) reopen(now.run, now.turn + 1);
   inputs().clear();
   node::forget_moves(*folder_);
+  clear_log();
   for (const char* name :
-       {"state.json", "summary.json", "outputs.earlier", kLogLength, kPrinted, kLog, kEvents})
+       {"summary.json", "outputs.earlier", "inputs.doubted", kEvents, Frontier::kName})
     folder_->remove(name);
+}
+
+void Ledger::clear_log() const {
+  for (const char* name : {"state.json", kLogLength, kPrinted, kLog}) folder_->remove(name);
 }
 
 FileDescriptor Ledger::lock_door() const { return lock(*folder_, F_WRLCK, kDoorByte); }
 
 FileDescriptor Ledger::lock_as_keeper(life::Run run) const {
-  return lock(*folder_, F_WRLCK, kKeeperByte, run);
+  FileDescriptor held = lock(*folder_, F_WRLCK, kKeeperByte, run);
+  if (held && has_beat()) held.close();
+  return held;
 }
 
 FileDescriptor Ledger::lock_as_viewer() const { return lock(*folder_, F_RDLCK, kViewerByte); }
 
-std::optional<life::Run> Ledger::kept_run() const { return locked_length(*folder_, kKeeperByte); }
+std::optional<life::Run> Ledger::kept_run() const {
+  if (const std::optional<life::Run> run = locked_length(*folder_, kKeeperByte)) return run;
+  return has_beat() ? std::optional(book_.state().run) : std::nullopt;
+}
+
+bool Ledger::has_beat() const {
+  using namespace std::chrono_literals;
+  const std::optional<RunState> first = state();
+  if (!first || first->ended) return false;
+  if (first->host == net::host_name() && !is_running_here(*first)) return false;
+  for (int looks = 0; looks < 60; ++looks) {
+    std::this_thread::sleep_for(50ms);
+    // Only opening a directory makes NFS look for news in it.
+    FileDescriptor(::open(folder_->path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)).close();
+    const std::optional<RunState> now = state();
+    if (now && now->ended) return false;
+    if (now && (now->beat != first->beat || now->pid != first->pid)) return true;
+  }
+  return false;
+}
 
 bool Ledger::has_viewers() const { return locked_length(*folder_, kViewerByte).has_value(); }
 

@@ -6,12 +6,15 @@
 //   program.sources/   the same, and each file that it imports
 //   job.variables      what its checkpoints hold (compiler/plan/variable_table.h)
 //   printed, log   every printed line, once; see log_file.h
-//   log.length     how many of its lines, and bytes, are synced
+//   log.length     how much of it is synced; see `LogLength`
 //   events.jsonl   the events of all runs
 //   state.json     how far the latest run has come
 //   summary.json   a finished job's figures and description
 //   *.port         see reception.h
-//   published      see publishing.h
+//   published*     see publishing.h
+//   job.frontier   see frontier.h
+//   job.names      see local_names.h
+//   outputs.saved/ see saved_outputs.h
 //   nodes/         what the nodes and their launchers wrote to standard error
 //   lock           see below
 //
@@ -45,6 +48,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Summary, iterations, rounds, res
 
 namespace tessel::launch {
 
+/// So much of a job's log, from its start.
+struct LogLength {
+  std::int64_t lines = 0, bytes = 0;
+  std::uint64_t hash = 0;  // Of those bytes.
+
+  /// One line: the three numbers, and their checksum.
+  std::string text() const;
+  static std::optional<LogLength> parse(const std::string& text);
+};
+
 /// state.json, which is never synced, and what the facts say of the latest keeper's end.
 struct RunState {
   /// Starting or running, and at last finished, stopped, paused or failed.
@@ -62,6 +75,8 @@ struct RunState {
   std::vector<protocol::Stall> stalls;  // Of those.
   job::SourceSpot spot;                 // Where rank 0 is, likewise.
   double rate = 0;                      // Iterations a second, if that is known.
+  std::string logged;                   // A second copy of log.length, which may be behind it.
+  std::int64_t beat = 0;                // Rises at least once a second while the keeper lives.
 };
 
 /// Whether `name` in the folder still leads to this open file.
@@ -95,7 +110,7 @@ class Ledger {
   void require_format() const;
   /// Nothing only if there is no job.json.
   std::optional<Json> description() const;
-  void describe(const Json& description) const;
+  void describe(Json description) const;
   /// Under the names that `describe` gives them in identity.h.
   void keep_sources(const Request& request) const;
   /// Under the names that they had. Throws a Refusal unless they are as the job kept them.
@@ -114,11 +129,15 @@ class Ledger {
   /// The iteration of the last `saved` or `resumed` among the latest events, or 0.
   std::int64_t last_told_save() const;
 
+  /// How much is synced. Throws a Refusal if every record of that is damaged.
+  LogLength log_length() const;
   /// Whether all of a finished job's lines are still there.
   bool has_whole_log() const;
 
   /// Forgets what the job's runs read, printed and did.
   void clear() const;
+  /// Only their lines and their state, for a run that has those from its restart point.
+  void clear_log() const;
 
   /// Commands come in one at a time. Each holds this until it has a keeper that has written its
   /// state, so none sees a job that is half made. Empty if another has it.
@@ -133,6 +152,9 @@ class Ledger {
 
  private:
   std::optional<RunState> progress() const;
+  /// Whether a keeper is seen to be at work. Locks may hold only within a machine, as on NFS with
+  /// `nolock`. This watches for a few seconds, unless that keeper has ended, or has died here.
+  bool has_beat() const;
 
   node::JobFolder folder_;
   life::Book book_;

@@ -39,9 +39,8 @@ void LedgerWriter::open_ledger() {
   if (last != std::byte{'\n'}) all_events_.append("\n");  // Ends a line that was torn.
 
   // Lines past the synced length may be torn, and the job still has them.
-  std::istringstream(folder.read(Ledger::kLogLength).value_or("")) >> written_.lines >>
-      written_.bytes;
-  log_.emplace(request_.job_folder, written_.bytes, request_.machines.launcher != Launcher::none);
+  written_ = ledger_->log_length();
+  log_.emplace(request_.job_folder, written_);
   if (written_.bytes > log_->written_bytes()) {
     // Nothing says which lines are left, so the machines are asked for all of them.
     folder.remove(Ledger::kLogLength);
@@ -49,6 +48,8 @@ void LedgerWriter::open_ledger() {
     written_ = {};
   }
   received_ = written_;
+  logged_ = written_.text();
+  if (request_.saves() && !request_.tunables.empty()) frontier_.emplace(request_.job_folder);
   lock_ = folder.open("lock", O_RDONLY);
 
   const RunState earlier = ledger_->state().value_or(RunState{});
@@ -83,13 +84,28 @@ bool LedgerWriter::has_lost_directory() const {
   try {
     const node::JobFolder& folder = request_.job_folder;
     return folder && !(folder->is_at_its_path() && is_named(*folder, "lock", lock_) &&
-                       folder->has("job.json"));
+                       folder->has("job.json") && !is_superseded());
   } catch (const WorldError&) {
     return false;
   }
 }
 
+bool LedgerWriter::is_superseded() const {
+  const auto facts = ledger_ ? ledger_->book().state_if_readable() : std::nullopt;
+  if (facts && facts->is_superseded(begun_)) is_superseded_ = true;
+  return is_superseded_;
+}
+
+/// A lock is given away only after many seconds of silence, so not every line needs a look.
+bool LedgerWriter::may_write_log() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now - turn_checked_ < kStatePeriod) return !is_superseded_;
+  turn_checked_ = now;
+  return !is_superseded();
+}
+
 void LedgerWriter::event(const Json& event) {
+  if (!may_write_log()) return;
   const std::string line = to_line(event);
   if (is_public(event)) public_events_.append(line);
   all_events_.append(line);
@@ -110,7 +126,15 @@ void LedgerWriter::lines(const std::vector<std::string>& lines) {
   for (const std::string& line : lines) text.append(line).push_back('\n');
   received_.lines += lines.size();
   received_.bytes += text.size();
-  if (!log_ || log_->append(text)) written_ = received_;
+  if (!may_write_log()) return;
+  try {
+    if (frontier_) frontier_->raise({.lines = received_.lines}, Durability::cached);
+  } catch (const WorldError&) {
+    // The log is on the same disk.
+  }
+  const bool is_written = !log_ || log_->append(text);
+  if (log_) received_.hash = log_->hash();
+  if (is_written) written_ = received_;
 }
 
 void LedgerWriter::lost_lines(std::int64_t count) {
@@ -167,7 +191,7 @@ void LedgerWriter::add_end(const Outcome& outcome, Durability durability) const 
   const job::Summary& summary = outcome.summary;
   ledger_->inputs().sync();
   ledger_->set_summary(summary, durability);
-  const bool has_list = request_.saves() && !summary.contents.empty();
+  const bool has_list = request_.can_resume() && !summary.contents.empty();
   book.add(request_.run, life::Finished{begun_.turn, summary.iterations, has_list}, durability,
            has_list ? encoding::encode(summary.contents) : "");
 }
@@ -175,12 +199,13 @@ void LedgerWriter::add_end(const Outcome& outcome, Durability durability) const 
 bool LedgerWriter::settle_log() {
   if (has_lost_directory()) return false;
   write_state();
-  return written_.lines == received_.lines && (!request_.saves() || sync_log(written_));
+  return written_.lines == received_.lines && sync_log(written_);
 }
 
 bool LedgerWriter::record_end(const Outcome& outcome) try {
-  if (request_.saves()) add_end(outcome, Durability::synced);
-  is_end_recorded_ = request_.saves();
+  write_state();
+  if (request_.can_resume()) add_end(outcome, Durability::synced);
+  is_end_recorded_ = request_.can_resume();
   return true;
 } catch (const WorldError&) {
   return false;
@@ -188,12 +213,13 @@ bool LedgerWriter::record_end(const Outcome& outcome) try {
 
 std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
   std::vector<Json> events;
-  if (log_ && !has_lost_directory()) request_.saves() ? log_->settle_copy() : log_->mend();
+
   // Nobody will print these lines again, so a power cut must not take them.
   lines({});
-  if (request_.saves() && received_.lines > 0 &&
-      !(sync_log(written_) && written_.lines == received_.lines) &&
-      outcome.status == ExitStatus::done) {
+  const bool is_logged =
+      !log_ || received_.lines == 0 || (sync_log(written_) && written_.lines == received_.lines);
+  if (log_ && is_logged && !has_lost_directory()) log_->settle_copy();
+  if (!is_logged && outcome.status == ExitStatus::done) {
     return end({ExitStatus::try_later,
                 "the job has finished, but its log cannot be written; free some space in its "
                 "directory and run the same command again"});
@@ -224,9 +250,10 @@ bool LedgerWriter::sync_log(Length length) {
     ledger_->inputs().sync();  // The lines may depend on them.
     log_->sync(length.bytes);
     if (has_lost_directory()) return false;
-    ledger_->folder()->replace(Ledger::kLogLength,
-                               fmt::format("{} {}\n", length.lines, length.bytes));
+    ledger_->folder()->replace(Ledger::kLogLength, length.text());
     synced_lines_ = length.lines;
+    const std::scoped_lock copying(logged_mutex_);
+    logged_ = length.text();
     return true;
   } catch (const WorldError&) {
     return false;
@@ -243,6 +270,11 @@ bool LedgerWriter::write_state() {
   if (log_) log_->mend();
   lines({});
   if (is_end_recorded_) return true;
+  ++state_.beat;
+  {
+    const std::scoped_lock copying(logged_mutex_);
+    state_.logged = logged_;
+  }
   try {
     if (was_finished_ && state_.state == JobState::running) {
       ledger_->reopen(request_.run, begun_.turn);

@@ -2,7 +2,9 @@
 
 #include <mutex>
 
+#include <atomic>
 #include "cluster/launch/appended_file.h"
+#include "cluster/launch/frontier.h"
 #include "cluster/launch/ledger.h"
 #include "cluster/launch/log_file.h"
 #include "cluster/launch/speedometer.h"
@@ -24,17 +26,17 @@ class LedgerWriter {
   void workers(std::vector<int> pids);
   void stalls(const std::vector<protocol::Stall>& stalls);
   void running_at(job::SourceSpot spot);
+  /// To be called each second. It shows that the run lives, where its lock does not.
+  void beat() { write_state(); }
   /// These two make the whole log, and then the end, survive a power cut, or say that they could
-  /// not. A job without checkpoints has ended only with `end`.
+  /// not. A job that cannot resume has ended only with `end`.
   bool settle_log();
   bool record_end(const Outcome& outcome);
   /// Returns the last events, which it has written.
   std::vector<Json> end(const Outcome& outcome);
 
   /// How much of the log has been written.
-  struct Length {
-    std::int64_t lines = 0, bytes = 0;
-  };
+  using Length = LogLength;
   Length log_length() const { return written_; }
   /// Makes that much survive a power cut, or says that it could not. Any thread may call this.
   bool sync_log(Length length);
@@ -42,6 +44,9 @@ class LedgerWriter {
   /// Whether the user has removed the job's directory or its files. Nothing more is written then,
   /// since they may be another job's by now. False if it cannot be told.
   bool has_lost_directory() const;
+  /// Whether a later run has begun, as when a file server has given this one's lock away. The
+  /// directory counts as lost then too, and the outputs are that run's.
+  bool is_superseded() const;
 
   const RunState& state() const { return state_; }
   const life::Begun& begun() const { return begun_; }
@@ -52,6 +57,7 @@ class LedgerWriter {
   void open_ledger();
   void begin();
   void add_end(const Outcome& outcome, Durability durability) const;
+  bool may_write_log();
   bool write_state();
 
   const Request& request_;
@@ -63,6 +69,11 @@ class LedgerWriter {
   Length received_, written_;
   std::mutex syncing_;
   std::int64_t synced_lines_ = 0;
+  std::mutex logged_mutex_;
+  std::string logged_;                // For `RunState::logged`.
+  std::optional<Frontier> frontier_;  // If it has tunables.
+  mutable std::atomic<bool> is_superseded_ = false;
+  std::chrono::steady_clock::time_point turn_checked_;
   bool is_end_recorded_ = false;
   life::JobState found_;
   life::Begun begun_;

@@ -6,12 +6,21 @@ namespace tessel::launch {
 
 using files::Publisher;
 
-LocalOutputs::LocalOutputs(std::string job, bool is_resident, Display& display)
-    : job_(std::move(job)),
-      is_resident_(is_resident),
+LocalOutputs::LocalOutputs(const Request& request, std::string job, Display& display)
+    : request_(request),
+      job_(std::move(job)),
+      is_resident_(request.caller.pid != 0),
       display_(display),
-      files_([this](const std::string& text) { display_.say(text); }) {
+      files_([this](const std::string& text) { display_.say(text); }),
+      log_(request.keeps_points() ? std::make_unique<PublishedLog>(request.job_folder)
+                                  : std::make_unique<files::PublishingLog>()) {
   files::Temporary::mark_all(job_);
+}
+
+void LocalOutputs::note_folder(const std::string& folder) {
+  if (!folders_.insert(folder).second || !request_.keeps_points()) return;
+  places_.add(request_.job.output_directory);
+  places_.add(folder);
 }
 
 bool LocalOutputs::tell_heir(const job::Output& write) try {
@@ -29,6 +38,8 @@ node::Published LocalOutputs::publish(std::vector<job::Output> writes) {
 }
 
 node::Published LocalOutputs::publish_one(const job::Output& write) try {
+  if (request_.keeps_points() && !std::exchange(keeps_counts_, true))
+    keep_counts(request_, publisher_);
   publisher_.hear({write});
   // Publishing removes a write that this one supersedes, so that one's note is replaced first.
   const bool is_noted = !write.waits && heirs_.has_notes_for(write.file.path) && tell_heir(write);
@@ -65,10 +76,12 @@ Outcome LocalOutputs::conclude(Outcome outcome) {
   const bool is_done = outcome.status == ExitStatus::done;
   try {
     if (is_done && !is_resident_) {
-      publisher_.finish(outcome.summary.contents);
-      if (const std::string word = publisher_.word_of_departed(outcome.summary.contents);
-          !word.empty())
-        display_.say(word);
+      if (request_.keeps_points()) {
+        heirs_.dismiss();  // They would remove the stage, from which the next command can go on.
+        if (!outcome.summary.contents.empty()) keep_counts(request_, publisher_);
+      }
+      finish_publishing(request_, publisher_, outcome.summary.contents,
+                        [this](const std::string& word) { display_.say(word); });
     } else {
       publisher_.publish_unsaved();
     }
@@ -78,6 +91,9 @@ Outcome LocalOutputs::conclude(Outcome outcome) {
       outcome.message += std::string("Not all that the job wrote is in place: ") + error.what();
     } else if (dynamic_cast<const UserError*>(&error)) {
       outcome = {ExitStatus::mistake, error.what()};
+    } else if (request_.keeps_points()) {
+      outcome = unpublished(error, /*can_resume=*/true);
+      if (!dynamic_cast<const files::LostOutput*>(&error)) return outcome;
     } else {
       const bool is_lost = dynamic_cast<const files::LostOutput*>(&error);
       outcome = {ExitStatus::try_later,
@@ -89,6 +105,7 @@ Outcome LocalOutputs::conclude(Outcome outcome) {
       outcome.message += files::reveal_stages(folder, job_);
   }
   discard();
+  if (is_done && request_.keeps_points()) node::book_in(request_.job_folder).abandon_outputs();
   return outcome;
 }
 

@@ -5,19 +5,21 @@
 #include "base/files/heir.h"
 #include "base/files/user_files.h"
 #include "cluster/launch/display.h"
+#include "cluster/launch/saved_outputs.h"
+#include "cluster/node/output_places.h"
 #include "cluster/node/workers/worker_messages.h"
 
 namespace tessel::launch {
 
-/// The publisher (files/publisher.h) of a run on one machine. Nothing there goes back, so rank 0
-/// waits while each write is published, and meets any error itself.
+/// The publisher (files/publisher.h) of a run on one machine. Rank 0 waits while each write is
+/// published, and meets any error itself.
 class LocalOutputs {
  public:
-  /// A `resident` job's caller may look at a file after any call, so no merge is put off.
-  LocalOutputs(std::string job, bool is_resident, Display& display);
+  /// A resident job's caller may look at a file after any call, so no merge is put off for that.
+  LocalOutputs(const Request& request, std::string job, Display& display);
 
   /// Where the workers may leave hidden files.
-  void note_folder(const std::string& folder) { folders_.insert(folder); }
+  void note_folder(const std::string& folder);
 
   /// Returns the answer for rank 0.
   node::Published publish(std::vector<job::Output> writes);
@@ -27,27 +29,30 @@ class LocalOutputs {
   // For restart points.
   /// The staged files that may be read back, or are not published yet.
   std::vector<job::StagedFile> needed_files();
-  std::string memory() const { return publisher_.memory(); }
-  void recall(const std::string& memory) { publisher_.recall(memory); }
+  files::Publisher& publisher() { return publisher_; }
 
   /// Once the workers are gone. Returns the end as the user is to hear it.
   Outcome conclude(Outcome outcome);
   /// The same for a run that must change nothing more.
   void discard();
+  /// For a job that will not resume.
+  void remove_counts() { publisher_.remove_counts(); }
 
  private:
   node::Published publish_one(const job::Output& write);
   /// False if a kill would lose the write.
   bool tell_heir(const job::Output& write);
 
+  const Request& request_;
   std::string job_;
-  bool is_resident_;
+  bool is_resident_, keeps_counts_ = false;
   Display& display_;
   std::set<std::string> folders_;
   std::map<std::int64_t, job::StagedFile> staged_;  // By series. Some may have gone since.
   files::UserFiles files_;
-  files::PublishingLog no_log_;
-  files::Publisher publisher_{files_, no_log_};
+  std::unique_ptr<files::PublishingLog> log_;
+  files::Publisher publisher_{files_, *log_};
+  node::OutputPlaces places_{request_.job_folder};
   files::Heirs heirs_{job_};
 };
 

@@ -10,7 +10,9 @@
 #include "base/kept_build.h"
 #include "base/overloaded.h"
 #include "base/process.h"
+#include "cluster/launch/batch_job.h"
 #include "cluster/launch/display.h"
+#include "cluster/launch/identity.h"
 #include "cluster/launch/ledger_writer.h"
 #include "cluster/launch/local_host.h"
 #include "cluster/launch/local_outputs.h"
@@ -29,6 +31,8 @@ using namespace std::chrono_literals;
 namespace says = node::says;
 
 constexpr char kRemoved[] = "the job's directory has been removed, so the job is ended";
+constexpr char kSuperseded[] =
+    "another command has taken the job over while this one was cut off, so this run is ended";
 
 bool is_ignored(int signal) {
   struct sigaction action;
@@ -63,22 +67,18 @@ job::Job named(job::Job job) {
   return job;
 }
 
-bool keeps_points(const Request& request) {
-  return request.job_folder && request.caller.pid == 0 && request.checkpoints != false &&
-         !request.job.survey;
-}
-
 class LocalRun {
  public:
   LocalRun(const Request& request, Work work, LedgerWriter& writer, Display& display)
-      : job_(named(request.job)),
+      : request_(request),
+        job_(named(request.job)),
         work_(std::move(work)),
         caller_(request.caller),
         directory_(request.job_directory),
         writer_(writer),
         display_(display),
-        outputs_(job_.name, caller_.pid != 0, display),
-        points_(keeps_points(request)
+        outputs_(request, job_.name, display),
+        points_(request.keeps_points()
                     ? std::make_unique<RestartPoints>(request, job_, outputs_, display)
                     : nullptr),
         memory_(transport::SharedMemory::create(job_.processes, job_.processes * job_.threads)),
@@ -96,9 +96,12 @@ class LocalRun {
     }
     waits_.push_back(loop_.every(10s, [this] { outputs_.tick(); }));
     // A bundle starts its helpers from its files, which may be replaced during a long run.
-    if (std::getenv(kLauncherVariable))
-      waits_.push_back(loop_.after(2s, [this] { build_.emplace(job_.name, ""); }));
+    if (std::getenv(kLauncherVariable)) waits_.push_back(loop_.after(2s, [this] { keep_build(); }));
     if (!request.job_folder) return;
+    note_batch_values(request);
+    if (has_point()) keep_build();
+    // Until it is synced, the log is kept in memory too.
+    waits_.push_back(loop_.every(10s, [this] { writer_.settle_log(); }));
     waits_.push_back(loop_.every(1s, [this, watch = node::StallWatch()]() mutable {
       writer_.stalls(watch.look(0, activities_.all(), [this] { return job_.executable.plan; }));
     }));
@@ -109,7 +112,7 @@ class LocalRun {
           if (const auto facts = book.state_if_readable(); facts && facts->is_stop_asked(run))
             stop();
           if (writer_.has_lost_directory()) end({ExitStatus::try_later, kRemoved});
-          if (points_ && !outcome_ && points_->is_due()) points_->order();
+          if (points_ && !outcome_ && points_->is_due() && points_->order()) keep_build();
         }));
   }
 
@@ -130,14 +133,47 @@ class LocalRun {
     if (outcome_->status != ExitStatus::done && !failure_.empty())
       tell({protocol::Event::Kind::failed, writer_.state().iteration, failure_});
     zygote_.wait_until_gone();
-    if (points_ && is_point_spent_ && !writer_.has_lost_directory()) points_->remove();
-    if (build_) build_->leave(BuildHold::Job::is_over);
-    if (!writer_.has_lost_directory()) return outputs_.conclude(*outcome_);
-    outputs_.discard();
-    return {ExitStatus::try_later, kRemoved};
+    if (writer_.has_lost_directory()) {
+      outputs_.discard();
+      const bool is_superseded = writer_.is_superseded();
+      if (!is_superseded) outputs_.remove_counts();
+      if (build_) build_->leave(BuildHold::Job::may_resume);
+      return {ExitStatus::try_later, is_superseded ? kSuperseded : kRemoved};
+    }
+    Outcome outcome = points_ ? conclude_with_points(*outcome_) : outputs_.conclude(*outcome_);
+    if (build_) build_->leave(has_point() ? BuildHold::Job::may_resume : BuildHold::Job::is_over);
+    return outcome;
   }
 
  private:
+  /// As on several machines, the end is recorded before any input is replaced, and the point stays
+  /// until all is published.
+  Outcome conclude_with_points(Outcome outcome) {
+    if (outcome.status == ExitStatus::done &&
+        points_->bring_changes_forward(outcome.summary.iterations))
+      outcome = {ExitStatus::try_later,
+                 "the job had printed its last lines before it was killed, so the change came too "
+                 "late. The same command makes it after the last iteration"};
+    if (outcome.status == ExitStatus::done &&
+        !(writer_.settle_log() && writer_.record_end(outcome)))
+      outcome = {ExitStatus::try_later,
+                 "the job has finished, but its log cannot be written; free some space in its "
+                 "directory and run the same command again"};
+    outcome = outputs_.conclude(outcome);
+    if (outcome.status == ExitStatus::done || is_point_spent_) points_->remove();
+    points_->record_outputs();
+    if (!has_point()) outputs_.remove_counts();
+    return outcome;
+  }
+
+  void keep_build() {
+    if (build_) return;
+    if (points_)
+      build_.emplace(name_of_build_hold(request_), directory_);
+    else
+      build_.emplace(job_.name, "");
+  }
+
   /// In the worker's own process.
   void run_worker(node::WorkerStart start) const {
     const auto caller = caller_.pid ? caller_.connect(std::move(start.shared)) : nullptr;
@@ -159,10 +195,11 @@ class LocalRun {
   }
 
   std::int64_t restart_point() const { return points_ ? points_->latest().iteration : 0; }
+  bool has_point() const { return points_ && !points_->latest().is_start(); }
 
   void tell_start() {
     using enum protocol::Event::Kind;
-    tell({.kind = restart_point() > 0 ? resumed : started,
+    tell({.kind = has_point() ? resumed : started,
           .iteration = restart_point(),
           .processes = job_.processes,
           .machines = 1});
@@ -185,11 +222,11 @@ class LocalRun {
     match(
         message,
         [&](const says::Line& line) {
+          if (points_) points_->note_line(line);
           if (!caller_.pid) {
             writer_.lines({line.text});
             display_.print(line.text + "\n");
           }
-          if (points_) points_->note_line(line);
           last_line_ = line.number;
           idle_seconds_ = 0;
           if (coming_failure_) fail(*std::exchange(coming_failure_, {}));
@@ -197,13 +234,17 @@ class LocalRun {
         [&](const says::Read& read) { points_->note_input(read.inputs.at(0)); },
         [&](const says::Stored& stored) { hear_stored(index, stored); },
         [&](const says::Applied& applied) {
-          announce(tuned_event({.values = points_->changes().at(applied.change).values,
-                                .applied = applied.iteration}));
+          if (points_->note_applied(applied.change, applied.iteration))
+            announce(tuned_event(points_->changes().at(applied.change)));
         },
         [&](const says::Drafting& drafting) { outputs_.note_folder(drafting.folder); },
         [&](const says::Wrote& wrote) {
           if (writer_.has_lost_directory()) return end({ExitStatus::try_later, kRemoved});
-          if (points_) points_->prepare_for_write();
+          try {
+            if (points_) points_->prepare_for(wrote.writes);
+          } catch (const WorldError& error) {
+            return workers_->answer(index, encoding::encode(node::Published{error.what()}));
+          }
           workers_->answer(index, encoding::encode(outputs_.publish(wrote.writes)));
         },
         [&](const says::Reached& reached) {
@@ -213,7 +254,7 @@ class LocalRun {
         [&](const says::Profiled& profiled) { profile_ = profiled.so_far; },
         [&](const says::Finished& finished) {
           outcome_ = {.summary = finished.summary};
-          is_point_spent_ = true;
+
           waits_.push_back(loop_.after(2s, [this] { workers_->kill(); }));
         },
         [&](const says::Failed& failed) {
@@ -262,8 +303,7 @@ class LocalRun {
   }
 
   std::string way_on() const {
-    if (restart_point() == 0 || is_point_spent_)
-      return "so the same command starts from the beginning";
+    if (!has_point() || is_point_spent_) return "so the same command starts from the beginning";
     return "but the same command goes on from the restart point at iteration " +
            std::to_string(restart_point());
   }
@@ -272,6 +312,7 @@ class LocalRun {
   void stop() {
     if (last_point_) return;
     if (outcome_ || !points_ || !points_->order()) return stop_now();
+    keep_build();
     last_point_ = loop_.after(5s, [this] {
       last_point_ = loop_.after(points_->is_being_written() ? 10min : 0min, [this] { stop_now(); });
     });
@@ -291,6 +332,7 @@ class LocalRun {
     workers_->kill();
   }
 
+  const Request& request_;
   const job::Job job_;
   const Work work_;  // Empty if the workers run a program.
   const CallerAddress& caller_;

@@ -15,8 +15,21 @@ void put(const FileDescriptor& file, std::int64_t offset, std::string_view text)
   file.write_at(offset, std::as_bytes(std::span(text)));
 }
 
+constexpr std::int64_t kStep = 1 << 20;
+
+/// The hasher of the file's start, if that is the log of this length.
+std::optional<Hasher> verified(const OwnFolder& folder, const char* name, const LogLength& length) {
+  Hasher hasher;
+  if (length.bytes == 0) return hasher;
+  const auto file = folder.open_if_present(name, O_RDONLY);
+  if (!file || file->size() < length.bytes) return std::nullopt;
+  for (std::int64_t begin = 0; begin < length.bytes; begin += kStep)
+    hasher.add(bytes_of(*file, begin, std::min(length.bytes, begin + kStep)));
+  if (hasher.value() != length.hash) return std::nullopt;
+  return hasher;
+}
+
 bool begin_alike(const FileDescriptor& one, const FileDescriptor& other, std::int64_t bytes) {
-  constexpr std::int64_t kStep = 1 << 20;
   for (std::int64_t begin = 0; begin < bytes; begin += kStep) {
     const std::int64_t end = std::min(bytes, begin + kStep);
     if (bytes_of(one, begin, end) != bytes_of(other, begin, end)) return false;
@@ -26,17 +39,21 @@ bool begin_alike(const FileDescriptor& one, const FileDescriptor& other, std::in
 
 }  // namespace
 
-LogFile::LogFile(node::JobFolder folder, std::int64_t synced_bytes, bool will_sync)
-    : folder_(std::move(folder)),
-      printed_(folder_->open(Ledger::kPrinted, O_RDWR | O_CREAT)),
-      will_sync_(will_sync) {
-  if (printed_.size() < synced_bytes) {
-    const auto copy = folder_->open_if_present(Ledger::kLog, O_RDONLY);
-    if (copy && copy->size() >= synced_bytes) put(printed_, 0, bytes_of(*copy, 0, synced_bytes));
+bool LogFile::is_whole(const OwnFolder& folder, const LogLength& length) {
+  return verified(folder, Ledger::kPrinted, length) || verified(folder, Ledger::kLog, length);
+}
+
+LogFile::LogFile(node::JobFolder folder, const LogLength& synced)
+    : folder_(std::move(folder)), printed_(folder_->open(Ledger::kPrinted, O_RDWR | O_CREAT)) {
+  std::optional<Hasher> intact = verified(*folder_, Ledger::kPrinted, synced);
+  if (!intact) {
+    intact = verified(*folder_, Ledger::kLog, synced);
+    if (intact) put(printed_, 0, bytes_of(folder_->open(Ledger::kLog, O_RDONLY), 0, synced.bytes));
     printed_.sync();
   }
-  const bool is_whole = printed_.size() >= synced_bytes;
-  tail_start_ = written_ = is_whole ? synced_bytes : 0;
+  const bool is_whole = intact.has_value();
+  if (intact) hasher_ = std::move(*intact);
+  tail_start_ = written_ = is_whole ? synced.bytes : 0;
   printed_.resize(written_);
   const auto copy = folder_->open_if_present(Ledger::kLog, O_RDWR);
   if (copy && copy->size() > written_) {
@@ -64,13 +81,10 @@ void LogFile::open_copy() {
 bool LogFile::append(std::string_view text) {
   const std::scoped_lock lock(mutex_);
   tail_ += text;
+  hasher_.add(text);
   try {
     put(printed_, written_, std::string_view(tail_).substr(written_ - tail_start_));
     written_ = tail_start_ + std::ssize(tail_);
-    if (!will_sync_) {
-      tail_.clear();
-      tail_start_ = written_;
-    }
     if (!copy_) open_copy();
     copy_.write(bytes_of(printed_, copied_, written_));
     copied_ = written_;

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "base/hash.h"
 #include "cluster/launch/ledger.h"
 
 namespace tessel::launch {
@@ -11,13 +12,17 @@ namespace tessel::launch {
 /// the other.
 class LogFile {
  public:
-  /// Keeps the first `synced_bytes`, or nothing unless they are all there. The rest may be torn.
-  /// Only if `will_sync` may `sync` be called.
-  LogFile(node::JobFolder folder, std::int64_t synced_bytes, bool will_sync);
+  /// Keeps what was `synced`, or nothing unless all that is intact. The rest may be torn.
+  LogFile(node::JobFolder folder, const LogLength& synced);
+
+  /// Whether either file has that much intact.
+  static bool is_whole(const OwnFolder& folder, const LogLength& length);
 
   /// Whether everything so far has been written. What a full disk refuses is written later.
   bool append(std::string_view text);
   std::int64_t written_bytes() const { return written_; }
+  /// Of all that has been appended, written or not.
+  std::uint64_t hash() const { return hasher_.value(); }
   /// Has the next `append` make `log` anew if the user has changed it. An edited one is kept under
   /// another name.
   void mend();
@@ -33,7 +38,7 @@ class LogFile {
   node::JobFolder folder_;
   FileDescriptor printed_, copy_;
   std::int64_t written_ = 0, copied_ = 0;
-  bool will_sync_;
+  Hasher hasher_;
 
   std::mutex mutex_;
   std::string tail_;  // All from `tail_start_` on: what is not yet written, or not yet synced.

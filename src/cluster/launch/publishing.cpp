@@ -6,10 +6,13 @@
 #include <cstring>
 
 #include "base/encoding.h"
+#include "base/files/counts.h"
 #include "base/files/fingerprint.h"
 #include "base/files/paths.h"
 #include "base/hash.h"
+#include "base/sealed.h"
 #include "cluster/launch/appended_file.h"
+#include "cluster/launch/saved_outputs.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/moves.h"
 #include "cluster/node/output_places.h"
@@ -19,6 +22,8 @@ namespace {
 
 using namespace std::chrono_literals;
 using Merging = files::Publisher::Merging;
+
+constexpr char kStanding[] = "published.before", kOwnName[] = "published.name";
 
 struct Frame {
   std::uint64_t bytes = 0, hash = 0;
@@ -42,7 +47,7 @@ void expect_inputs_unchanged(const Request& request, files::Publisher& publisher
     if (write.waits && !publisher.has_published(write))
       entries.emplace(files::entry_of(write.file.path), write.dataset);
   }
-  if (entries.empty() || !request.saves()) return;
+  if (entries.empty()) return;
   for (const auto& [name, input] : Ledger(request.job_folder).inputs().read()) {
     const std::string entry = files::entry_of(input.path);
     const std::string dataset = (std::filesystem::path("/") / input.chosen).lexically_normal();
@@ -51,38 +56,85 @@ void expect_inputs_unchanged(const Request& request, files::Publisher& publisher
   }
 }
 
-/// Publishes the rest of a finished job's writes. One with checkpoints has listed them among its
-/// facts, and one without has only `writes`.
+/// For a job whose workers have gone, so that it must check its inputs itself.
 void finish(const Request& request, const std::string& job, files::Publisher& publisher,
-            std::vector<job::Output> writes, const Tell& tell) {
-  const auto publish = [&] {
-    expect_inputs_unchanged(request, publisher, writes);
+            const std::vector<job::Output>& writes, const Tell& tell) {
+  if (request.can_resume()) expect_inputs_unchanged(request, publisher, writes);
+  finish_publishing(request, publisher, writes, tell);
+  if (!request.keeps_points())
+    return forget_outputs(request.job_folder, job, places_of(request, writes));
+  // Its log stays, since only that tells whether the outputs still stand.
+  for (const job::Output& write : writes)
+    if (const auto stage = files::Stage::find(write.file))
+      files::remove_stage(stage->folder().path());
+  remove_hidden_files(request.job_folder, job, places_of(request, writes));
+}
+
+/// Empty on one machine.
+std::string name_of_job(const Request& request) {
+  return request.keeps_points() ? "" : node::JobDirectory(request.job_folder).job_name();
+}
+
+}  // namespace
+
+std::vector<job::Output> listed_writes(const node::JobFolder& folder) {
+  const life::Book book = node::book_in(folder);
+  const std::optional<life::Fact> fact = book.state().finish;
+  auto listed =
+      encoding::decode<std::vector<job::Output>>(fact ? book.text_of(*fact).value_or("") : "");
+  if (!listed) throw files::LostOutput("the list of its outputs is damaged");
+  const files::Relocation moved = node::relocation_in(*folder);
+  for (job::Output& write : *listed) write.file.path = moved(write.file.path);
+  return std::move(*listed);
+}
+
+void keep_counts(const Request& request, files::Publisher& publisher) {
+  const OwnFolder& folder = *request.job_folder;
+  if (request.keeps_points() && !folder.has(kOwnName)) folder.replace(kOwnName, unique_suffix());
+  publisher.keep_counts(folder.read(kOwnName).value_or(name_of_job(request)),
+                        request.job.output_directory);
+}
+
+bool has_hidden_files(const node::JobFolder& folder, const std::string& directory) {
+  const std::string job = folder->has("keys") ? node::JobDirectory(folder).job_name()
+                                              : folder->read(kOwnName).value_or("");
+  return files::read_count(files::count_path(directory, job)) ||
+         std::ranges::any_of(paths_in(directory), [&](const std::filesystem::path& path) {
+           return files::is_stage_of(job, path.filename());
+         });
+}
+
+void finish_publishing(const Request& request, files::Publisher& publisher,
+                       const std::vector<job::Output>& writes, const Tell& tell) {
+  const auto publish = [&](const std::string& /*list*/) {
     publisher.finish(writes);
     if (const std::string word = publisher.word_of_departed(writes); !word.empty()) tell(word);
   };
-  const bool has_waited = node::book_in(request.job_folder).publish([&](const std::string& list) {
-    auto listed = encoding::decode<std::vector<job::Output>>(list);
-    if (!listed) throw files::LostOutput("the list of its outputs is damaged");
-    writes = std::move(*listed);
-    publish();
-  });
-  if (!has_waited) publish();
-  forget_outputs(request.job_folder, job, places_of(request, writes));
+  if (!request.job_folder || !node::book_in(request.job_folder).publish(publish)) publish("");
 }
 
-/// For an error of `finish`.
-Outcome unpublished(const std::runtime_error& error, bool saves) {
+Outcome unpublished(const std::runtime_error& error, bool can_resume) {
   if (dynamic_cast<const files::Changed*>(&error)) return {ExitStatus::try_later, error.what()};
   if (dynamic_cast<const UserError*>(&error)) return {ExitStatus::mistake, error.what()};
   const bool is_lost = dynamic_cast<const files::LostOutput*>(&error);
   return {ExitStatus::try_later, fmt::format("the job has finished, but {}{}. The same command {}",
                                              is_lost ? "" : "it ", error.what(),
-                                             !saves    ? "runs it again"
-                                             : is_lost ? "computes that again"
+                                             !can_resume ? "runs it again"
+                                             : is_lost   ? "computes that again"
                                                        : "tries that again, and computes nothing")};
 }
 
-}  // namespace
+void PublishedLog::start_with(const std::vector<job::Output>& standing) {
+  if (!standing.empty()) folder_->replace(kStanding, encode_sealed(standing));
+}
+
+std::vector<job::Output> PublishedLog::standing() {
+  using Writes = std::vector<job::Output>;
+  Writes writes = decode_sealed<Writes>(folder_->read(kStanding).value_or("")).value_or(Writes());
+  const files::Relocation moved = node::relocation_in(*folder_);
+  for (job::Output& write : writes) write.file.path = moved(write.file.path);
+  return writes;
+}
 
 std::vector<std::string> PublishedLog::read() {
   const auto file = folder_->open_if_present(Ledger::kPublished, O_RDONLY);
@@ -136,6 +188,8 @@ Publishing::Publishing(net::Loop& loop, const Request& request, Handlers handler
       log_(request.job_folder),
       publisher_(files_, log_),
       thread_(std::in_place, loop) {}
+
+void Publishing::begin_counts() { keep_counts(request_, publisher_); }
 
 void Publishing::hear(const std::vector<job::Output>& writes) {
   for (const job::Output& write : writes) heard_[write.series] = write;
@@ -195,12 +249,29 @@ void Publishing::start_task() {
       });
 }
 
+bool Publishing::has_lost(const job::Summary& summary) try {
+  thread_.reset();
+  return publisher_.has_lost(summary.contents);
+} catch (const std::runtime_error&) {
+  return true;
+}
+
 void Publishing::publish_at_end(const Outcome& outcome) {
   if (outcome.status == ExitStatus::done)
     return finish(request_, job_, publisher_, outcome.summary.contents, handlers_.on_notice);
   if (outcome.status == ExitStatus::try_later && request_.saves())
     return publisher_.publish(std::max(saved_, outcome.saved.iteration), Merging::now);
-  publisher_.publish_unsaved();
+  if (may_go_back()) {
+    const std::vector<job::Output> rest =
+        publisher_.publish_saved(std::max(saved_, outcome.saved.iteration));
+    SavedOutputs saved(request_.job_folder, publisher_);
+    for (const job::Output& write : rest) saved.keep(write);
+    saved.record(/*has_published=*/false);
+    publisher_.publish_copies_of_unsaved();
+    saved.record(/*has_published=*/true);
+  } else {
+    publisher_.publish_unsaved();
+  }
   if (outcome.status == ExitStatus::mistake) name_departed();
 }
 
@@ -222,6 +293,7 @@ Outcome Publishing::conclude(Outcome outcome, bool is_over) {
   places_.merge(places_of(request_, {}));
   // After an error all that was heard of is published, so the rest is of workers that were killed.
   bool is_spent = !is_done && outcome.status != ExitStatus::try_later && !heard_.empty() &&
+                  !may_go_back() &&
                   std::ranges::none_of(heard_, [](const auto& one) { return one.second.is_kept; });
   try {
     publish_at_end(outcome);
@@ -243,8 +315,11 @@ Outcome Publishing::conclude(Outcome outcome, bool is_over) {
   try {
     if (!request_.saves()) forget_outputs(request_.job_folder, job_, places_);
     if (is_done || outcome.is_final())
-      for (const std::string& place : places_)
-        (is_spent ? files::remove_stages : files::remove_empty_stages)(place, job_);
+      for (const std::string& place : places_) files::remove_empty_stages(place, job_);
+    if (is_spent) remove_hidden_files(request_.job_folder, job_, places_);
+    if (heard_.empty() && publisher_.logged_entries() == 0 &&
+        outcome.status != ExitStatus::try_later)
+      files::remove_count(request_.job.output_directory, job_);
   } catch (const std::runtime_error&) {
     // The next command tidies up.
   }
@@ -253,7 +328,11 @@ Outcome Publishing::conclude(Outcome outcome, bool is_over) {
 
 void Publishing::abandon() {
   thread_.reset();
-  for (const std::string& place : places_) files::remove_stages(place, job_);
+  for (const std::string& place : places_) {
+    files::remove_stages(place, job_);
+    files::remove_count(place, job_);
+  }
+  files::remove_count(request_.job.output_directory, job_);
 }
 
 bool publish_the_rest(const Request& request, const Tell& tell) {
@@ -262,8 +341,9 @@ bool publish_the_rest(const Request& request, const Tell& tell) {
   files::UserFiles files(tell);
   PublishedLog log(request.job_folder);
   files::Publisher publisher(files, log);
+  keep_counts(request, publisher);
   try {
-    finish(request, node::JobDirectory(request.job_folder).job_name(), publisher, {}, tell);
+    finish(request, name_of_job(request), publisher, listed_writes(request.job_folder), tell);
     // The keeper would have told of this next.
     const Ledger ledger(request.job_folder);
     const std::string line =
@@ -276,20 +356,31 @@ bool publish_the_rest(const Request& request, const Tell& tell) {
   } catch (const files::LostOutput&) {
     return false;
   } catch (const std::runtime_error& error) {
-    const Outcome outcome = unpublished(error, /*saves=*/true);
+    const Outcome outcome = unpublished(error, /*can_resume=*/true);
     if (outcome.status == ExitStatus::mistake) throw;
     throw Refusal(outcome.message);
   }
 }
 
+void remove_hidden_files(const node::JobFolder& folder, const std::string& job,
+                         std::set<std::string> places) {
+  places.merge(node::OutputPlaces(folder).all({}));
+  const std::string counted = folder->read(kOwnName).value_or(job);
+  for (const std::string& place : places) {
+    if (!job.empty()) files::remove_stages(place, job);
+    files::remove_count(place, counted);
+  }
+}
+
 void forget_outputs(const node::JobFolder& folder, const std::string& job,
                     std::set<std::string> places) {
-  places.merge(node::OutputPlaces(folder).all({}));
   node::book_in(folder).abandon_outputs();
-  for (const std::string& place : places) files::remove_stages(place, job);
-  if (!folder->has(Ledger::kPublished)) return;
-  folder->remove(Ledger::kPublished);
-  folder->sync();
+  remove_hidden_files(folder, job, std::move(places));
+  for (const char* name : {Ledger::kPublished, kStanding, kOwnName}) {
+    if (!folder->has(name)) continue;
+    folder->remove(name);
+    folder->sync();
+  }
 }
 
 }  // namespace tessel::launch

@@ -1,5 +1,8 @@
-// The publisher (files/publisher.h) of a job on several machines. Its log is `published` in the
-// job's directory. An entry is its length, its hash and its bytes; a torn one is no entry.
+// A job's publisher (files/publisher.h), and what that keeps in the job's directory:
+//
+//   published          its log. An entry is its length, its hash and its bytes; a torn one is none
+//   published.before   if a finished job runs again, the sealed list of its writes that still stood
+//   published.name     on one machine, the name of its counts (files/counts.h)
 //
 // Inputs are replaced only after the job's end is recorded, so no recovery finds one replaced. If
 // the keeper dies before it has published all, the next command does the rest.
@@ -18,6 +21,10 @@ class PublishedLog final : public files::PublishingLog {
  public:
   explicit PublishedLog(node::JobFolder folder) : folder_(std::move(folder)) {}
 
+  /// For a log that is empty. No earlier write will then replace one of these.
+  void start_with(const std::vector<job::Output>& standing);
+
+  std::vector<job::Output> standing() override;
   std::vector<std::string> read() override;
   void append(const std::string& entry) override;
   void keep_first(std::size_t count) override;
@@ -46,6 +53,13 @@ class Publishing {
   /// Also now and then without news, since that is when trouble and merges are looked at again.
   void note_saved(std::int64_t iteration);
 
+  /// For before it hears of anything: the first iteration that ends after all that is published.
+  std::int64_t beyond_published() { return publisher_.beyond_published(); }
+  /// Likewise, once the keys that name them are synced.
+  void begin_counts();
+  /// Whether a job that has finished will have to compute an output again.
+  bool has_lost(const job::Summary& summary);
+
   /// Publishes what that end calls for, and returns the end as the user is to hear it. If the job
   /// `is_over`, and not just left by this keeper, it tidies up too.
   Outcome conclude(Outcome outcome, bool is_over);
@@ -58,6 +72,8 @@ class Publishing {
   void pass_on_notices();
   void publish_at_end(const Outcome& outcome);
   void name_departed();
+  /// Whether a change may yet take back what a job that has failed did after its last save.
+  bool may_go_back() const { return request_.saves() && !request_.tunables.empty(); }
 
   const Request& request_;
   Handlers handlers_;
@@ -80,6 +96,19 @@ class Publishing {
   std::optional<net::BackgroundThread> thread_;
 };
 
+/// Publishes the rest of a finished job's writes. One that can resume has listed them among its
+/// facts, and any other has only `writes`.
+void finish_publishing(const Request& request, files::Publisher& publisher,
+                       const std::vector<job::Output>& writes, const Tell& tell);
+/// That list. Throws `LostOutput` if it is damaged.
+std::vector<job::Output> listed_writes(const node::JobFolder& folder);
+/// For an error of that.
+Outcome unpublished(const std::runtime_error& error, bool can_resume);
+/// For a job that can resume.
+void keep_counts(const Request& request, files::Publisher& publisher);
+/// Whether that directory has a count or a stage of the job's.
+bool has_hidden_files(const node::JobFolder& folder, const std::string& directory);
+
 /// For a command that finds the job finished. True if outputs were left to publish, and now are.
 bool publish_the_rest(const Request& request, const Tell& tell);
 
@@ -87,5 +116,8 @@ bool publish_the_rest(const Request& request, const Tell& tell);
 /// addition to those that the job's directory lists.
 void forget_outputs(const node::JobFolder& folder, const std::string& job,
                     std::set<std::string> places);
+/// Only the hidden files. A job on one machine has no name here, and removes its own stages.
+void remove_hidden_files(const node::JobFolder& folder, const std::string& job,
+                         std::set<std::string> places);
 
 }  // namespace tessel::launch

@@ -45,10 +45,11 @@ struct CallerAddress {
 struct Request {
   job::Job job;  // Its paths are absolute. Zero processes or tiles leave the choice to `settle`.
   std::string program;
-  std::vector<SourceFile> sources;   // It, and then what it imports, but for the library.
-  std::vector<std::string> command;  // The words after `tessel`.
-  std::string variable_table;        // If it saves.
-  std::set<std::string> tunables;    // Those that the program declares.
+  std::vector<SourceFile> sources;       // It, and then what it imports, but for the library.
+  std::vector<std::string> command;      // The words after `tessel`.
+  std::string variable_table;            // If it saves.
+  std::set<std::string> tunables;        // Those that the program declares.
+  std::set<std::string> spent_tunables;  // Those whose loops are over before its last iteration.
   /// What the command sets them to. `settle` gives `job.parameters` those that the job began with.
   std::map<std::string, std::string> tuned;
   bool has_tuned = false;  // It has asked for those, and never does so again.
@@ -60,6 +61,8 @@ struct Request {
   /// And those whose storage their sizes chose, as in lower::SizeChoices.
   std::set<std::uint32_t> start_sparse, have_vast_side;
   std::set<std::string> output_places;  // The directories that it is known to write in.
+  /// Those that a failed run read, and that have been mended since. No checkpoint may rest on them.
+  job::Inputs outdated_inputs;
   /// If its project folder has been moved, `fixed_terms_hash` as it was before. Checkpoints hold
   /// that.
   std::optional<std::uint64_t> first_terms;
@@ -87,6 +90,11 @@ struct Request {
     return std::to_string(i) + "-" + name.substr(0, 100);
   }
   bool saves() const { return machines.count + machines.spares > 1 && checkpoints != false; }
+  bool keeps_points() const {
+    return machines.launcher == Launcher::none && job_folder && caller.pid == 0 &&
+           checkpoints != false && !job.survey;
+  }
+  bool can_resume() const { return saves() || keeps_points(); }
 };
 
 using protocol::Outcome;

@@ -9,7 +9,10 @@
 
 #include "base/files/paths.h"
 #include "base/version.h"
+#include "cluster/launch/batch_job.h"
+#include "cluster/launch/copies.h"
 #include "cluster/launch/identity.h"
+#include "cluster/launch/inquiry.h"
 #include "cluster/launch/job_files.h"
 #include "cluster/launch/keeper.h"
 #include "cluster/launch/local_run.h"
@@ -17,6 +20,7 @@
 #include "cluster/launch/publishing.h"
 #include "cluster/launch/reception.h"
 #include "cluster/launch/renaming.h"
+#include "cluster/launch/reruns.h"
 #include "cluster/launch/restart/points.h"
 #include "cluster/launch/status.h"
 #include "cluster/launch/tuning.h"
@@ -45,83 +49,9 @@ void make_keys(const Request& request, const Ledger& ledger) {
     if (keys.read(name).value_or("") != text) keys.replace(name, text, Durability::cached);
 }
 
-/// Unless a user's nodes were given another.
-bool has_default_scratch(const Machines& machines) {
-  return machines.scratch.empty() && !machines.simulated;
-}
-
-/// Whether a finished job has left no checkpoint to repeat its end from, or needs none. The default
-/// scratch is cleared, and so are the copies of its own files that a checkpoint would read.
-bool is_spent(const Request& request, const job::Summary& summary, LostOutputs lost) {
-  const Machines& machines = request.machines;
-  // But not if there are pieces or tunables, and a user's nodes may have another. So it is worth
-  // asking them.
-  const bool may_be_kept = summary.has_pieces || !request.tunables.empty() ||
-                           machines.launcher == Launcher::user || !request.archive.empty();
-  const bool cleared = has_default_scratch(machines) && !(may_be_kept && lost == LostOutputs::last);
-  // Merging its datasets again would give an HDF5 file the same values, but perhaps other bytes.
-  const bool has_datasets = std::ranges::any_of(
-      summary.contents, [](const job::Output& write) { return !write.dataset.empty(); });
-  return cleared || summary.reads_own_files || (lost == LostOutputs::none && has_datasets);
-}
-
-/// What the command of a finished job does.
-enum class Rerun { show_log, repeat_end, from_the_start };
-
-Rerun judge_rerun(const Request& request, const Ledger& ledger, const Json& finished) {
-  const job::Summary summary = ledger.summary().value_or(job::Summary{});
-  // The keeper may have died before it could.
-  const bool has_just_ended =
-      publish_the_rest(request, [&](auto& text) { Display(request).say(text); });
-  const bool goes_on = !new_values(request, ledger).empty() || has_unapplied_change(ledger);
-  const bool is_in_place = ledger.summary() && (goes_on || ledger.has_whole_log()) &&
-                           finished.value("output", "") == request.job.output_directory;
-  LostOutputs lost = !is_in_place     ? LostOutputs::earlier
-                     : has_just_ended ? LostOutputs::none
-                                      : lost_outputs(summary);
-  if (goes_on) lost = std::max(lost, LostOutputs::last);
-  const bool spent = (has_just_ended && !goes_on) || is_spent(request, summary, lost);
-  // A run that failed for want of an input would leave earlier results in place of the last.
-  const std::optional<job::Input> missing = missing_input(ledger);
-  const Rerun rerun = (spent || missing) && lost == LostOutputs::none ? Rerun::show_log
-                      : spent || lost == LostOutputs::earlier         ? Rerun::from_the_start
-                                                                      : Rerun::repeat_end;
-  // The workers would notice too, but by then the job would no longer count as finished.
-  require_unchanged_inputs(ledger, /*has_results=*/rerun == Rerun::show_log);
-  if (!has_just_ended) require_no_new_matches(ledger, summary);
-  if (missing && rerun == Rerun::from_the_start) {
-    throw Refusal(fmt::format(
-        "the job finished earlier, but not all its outputs are as it left them. It would have to "
-        "run from the start, and {} is not here. Put that back, or if only its machines have it, "
-        "remove {} to run it afresh",
-        missing->description(), ledger.directory().string()));
-  }
-  if (missing && rerun == Rerun::repeat_end && !request.consent.given) {
-    if (const auto output = output_at_risk(ledger, summary)) {
-      throw Refusal(fmt::format(
-          "the job finished earlier, and would have to repeat its end, but {} is not here. If the "
-          "end needs that, {} would be left with earlier values. Put it back, or copy your "
-          "results elsewhere and add --accept-older",
-          missing->description(), output->file.path));
-    }
-  }
-  if (rerun == Rerun::show_log && finished.value("pieces", false) != request.job.pieces) {
-    throw Refusal(fmt::format(
-        "the job finished earlier {} --pieces, and its outputs stand as it wrote them. Undo that "
-        "change to see its log, or remove {} to run it afresh",
-        request.job.pieces ? "without" : "with", ledger.directory().string()));
-  }
-  if (rerun != Rerun::show_log) remember_outputs(ledger, summary);
-  forget_outputs(ledger.folder(), node::JobDirectory(ledger.folder()).job_name(),
-                 files::directories_of(summary.outputs));
-  return rerun;
-}
-
 /// Every line of a finished job. The user's copy is mended on the way.
 std::string finished_log(const Ledger& ledger) {
-  std::int64_t lines = 0, bytes = 0;
-  std::istringstream(ledger.folder()->read(Ledger::kLogLength).value_or("")) >> lines >> bytes;
-  LogFile(ledger.folder(), bytes, /*will_sync=*/false).settle_copy();
+  LogFile(ledger.folder(), ledger.log_length()).settle_copy();
   return ledger.folder()->read(Ledger::kPrinted).value_or("");
 }
 
@@ -133,29 +63,6 @@ void complete_consent(protocol::Consent& consent, const RunState& last,
   } else if (consent.given && last.at_stake >= 0) {
     consent.named = last.at_stake;
   }
-}
-
-/// Whatever is left of a finished job will do, if it can compute all the rest again. No pause waits
-/// for a machine that has probably cleared its scratch.
-void consent_to_recompute(Request& request, const Ledger& ledger) {
-  request.consent.given = true;
-  const std::optional<job::Summary> summary = ledger.summary();
-  if (summary && !summary->has_pieces && request.tunables.empty() &&
-      has_default_scratch(request.machines))
-    request.consent.named = std::max(request.consent.named, std::optional(summary->iterations));
-}
-
-/// `--checkpoint off` asks for a run from the beginning, on any number of machines.
-void refuse_to_pass_over_restart_point(const Request& request) {
-  if (request.machines.launcher == Launcher::none || request.checkpoints == false ||
-      !RestartPoints::is_one_in(*request.job_folder))
-    return;
-  throw Refusal(fmt::format(
-      "{} holds the restart point of a run on one machine, and other machines cannot go on from "
-      "that. "
-      "Run it on this machine to go on. To start from the beginning, choose another --job or "
-      "remove {}",
-      request.job_directory.string(), request.job_folder->path(RestartPoints::kFolder)));
 }
 
 bool has_pulse(const Ledger& ledger) {
@@ -274,7 +181,7 @@ class Visit {
     }
     // Machines that did not answer at first may have been running all along.
     if (!has_attached_ && !viewer_->has_seen_start())
-      require_unchanged_inputs(ledger_, /*has_results=*/true);
+      require_unchanged_inputs(request_, /*has_results=*/true);
     return outcome;
   }
 
@@ -283,6 +190,7 @@ class Visit {
     if (request_.tunables.empty() || viewer_) return;
     const Values values = new_values(request_, ledger_);
     ask_for(values, ledger_);
+    if (request_.saves()) note_batch_values(request_);
     request_.has_tuned = true;
     awaits_change_ = has_unapplied_change(ledger_);
     if (!values.empty()) Display(request_).say("changing to " + describe_values(values));
@@ -291,18 +199,19 @@ class Visit {
   /// The job has finished before a change could be made. Its closing lines will be taken back, so
   /// other viewers must have read them.
   void go_on_after_end() {
+    shown_bytes_ = ledger_.book().state().lasting.value_or(life::Lasting{}).bytes;
     viewer_.reset();
     wait_for("another command for this job", ledger_, [&] { return !ledger_.has_viewers(); });
-    shown_bytes_ = ledger_.book().state().lasting.value_or(life::Lasting{}).bytes;
     has_attached_ = false;
   }
 
   void attach(const Json& running) {
     settle(request_, running, Approach::attach);
+    require_no_original(ledger_, running);
     if (const std::string word = word_of_ignored_options(request_, running);
         !word.empty() && !viewer_)
       Display(request_).say(word);
-    if (!viewer_) require_unchanged_inputs(ledger_, /*has_results=*/false);
+    if (!viewer_) require_unchanged_inputs(request_, /*has_results=*/false);
     has_attached_ |= !viewer_;
   }
 
@@ -314,13 +223,21 @@ class Visit {
                      "stopped while waiting for the network; the same command resumes the job",
                      true};
     }
-    const auto live = earlier ? live_status(ledger_) : std::nullopt;
+    auto live = earlier ? live_status(ledger_) : std::nullopt;
+    if (live && has_missed_a_stop(ledger_, *live) && !has_same_terms(request_, *earlier)) {
+      Request trial = request_;
+      settle(trial, earlier);
+      require_no_original(ledger_, *earlier);
+      stop_job(ledger_.folder());
+      live = live_status(ledger_);
+    }
     // Watching for a pulse takes seconds, and a job that is resumed as it was comes to no harm.
     const bool is_running =
         live ? live->state != JobState::waiting && !has_missed_the_end(ledger_, *live)
              : earlier && !(saves && has_same_terms(request_, *earlier)) && has_pulse(ledger_);
     const auto finished = earlier ? ledger_.finished_as() : std::nullopt;
     was_resumed_ = is_running || saves;
+    bool is_change_late = false;
     if (is_running) {
       if (live) correct_settings(*earlier, request_, live->terms);
       attach(*earlier);
@@ -336,18 +253,32 @@ class Visit {
                      "was saved, so the same command starts from the beginning"};
     } else if (saves && finished) {
       settle(request_, earlier, Approach::rerun);
-      const Rerun rerun = judge_rerun(request_, ledger_, *finished);
-      if (rerun == Rerun::show_log) return show_log(live && live->state != JobState::waiting);
-      if (rerun == Rerun::from_the_start) start_again(*finished);
+      require_no_original(ledger_, *earlier);
+      node::note_places(*ledger_.folder(), places_in(*earlier),
+                        places_after_move(request_, *earlier));
+      const Verdict verdict = judge_rerun(request_, *finished);
+      if (verdict.rerun == life::Rerun::show_log)
+        return show_log(live && live->state != JobState::waiting);
+      if (verdict.rerun == life::Rerun::from_the_start) start_again(verdict.reason);
+      PublishedLog(ledger_.folder()).start_with(verdict.standing);
+      is_change_late = verdict.is_change_late;
     } else if (saves) {
       settle(request_, earlier);
+      require_no_original(ledger_, *earlier);
+      ledger_.log_length();  // A keeper would refuse it too late.
       node::note_places(*ledger_.folder(), places_in(*earlier), places_in(describe(request_)));
-    } else {
-      // A job without checkpoints has nothing to resume, so its directory may be used for any
-      // other. Nodes that are already waiting must keep their keys, and they have no records.
+    } else if (finished && request_.keeps_points() && !has_used_keys(ledger_) &&
+               has_finished_here(request_, *finished)) {
+      ledger_.folder()->remove(RestartPoints::kFolder);
+      return show_log(/*has_stragglers=*/false);
+    } else if (!take_up_restart_point(earlier, finished.has_value())) {
+      // There is nothing to resume, so the directory may be used for any other job. Nodes that are
+      // already waiting must keep their keys, and they have no records.
       settle(request_);
-      refuse_to_pass_over_restart_point(request_);
+
       if (earlier || has_used_keys(ledger_) || ledger_.book().state().run > 0) {
+        if (!has_used_keys(ledger_)) forget_outputs(ledger_.folder(), "", {});
+        ledger_.folder()->remove(SavedOutputs::kFolder);
         ledger_.clear();
         // Nodes compare builds only when they start.
         const bool is_same_build = earlier && earlier->value("version", "") == version();
@@ -358,30 +289,71 @@ class Visit {
     }
     const RunState last = ledger_.state().value_or(RunState{});
     complete_consent(request_.consent, last, live);
-    if (saves && finished && !missing_input(ledger_)) consent_to_recompute(request_, ledger_);
+    if (saves && finished && !missing_input(ledger_)) consent_to_recompute(request_);
     // A checkpoint lists its own inputs, so a user may mend a bad one that nothing else has come
     // of.
-    if (last.state == JobState::failed && ledger_.folder()->read(Ledger::kPrinted) == "")
-      ledger_.inputs().clear();
+    if (saves && last.state == JobState::failed && ledger_.folder()->read(Ledger::kPrinted) == "")
+      doubt_inputs(ledger_);
+    if (saves && !is_running && !viewer_) request_.outdated_inputs = outdated_inputs(request_);
     // The workers check only what they read again, but the user may have meant a new file to count.
     if (saves && !finished && !is_running && !viewer_)
-      require_unchanged_inputs(ledger_, /*has_results=*/false);
+      require_unchanged_inputs(request_, /*has_results=*/false);
+    if (saves && !is_running) put_outputs_back(!coming_values(request_, ledger_).empty());
     ledger_.describe(is_running ? describe_attached(request_, *earlier) : describe(request_));
     if (request_.machines.launcher != Launcher::none) make_keys(request_, ledger_);
     ledger_.keep_sources(request_);
     tune();
-    if (saves && !is_running) make_room_for_changes(ledger_);
+    if (saves && !is_running) make_room_for_changes(ledger_, is_change_late);
     return std::nullopt;
+  }
+
+  void put_outputs_back(bool has_change) {
+    SavedOutputs::put_back(ledger_.folder(), has_change,
+                           [this](const std::string& text) { Display(request_).say(text); });
+  }
+
+  /// False if there is none to go on from. A command for another job is refused.
+  bool take_up_restart_point(const std::optional<Json>& earlier, bool has_finished) {
+    const OwnFolder& folder = *ledger_.folder();
+    if (!RestartPoints::is_one_in(folder)) return false;
+    if (!request_.keeps_points()) {
+      throw Refusal(
+          fmt::format("{} holds the restart point of a run on one machine, and this command cannot "
+                      "go on from that. "
+                      "To go on, run it on this machine, without --checkpoint off. To start from "
+                      "the beginning, choose another --job or remove {}",
+                      folder.path(), folder.path(RestartPoints::kFolder)));
+    }
+    Request resumed = request_;
+    settle(resumed, earlier);
+    node::note_places(folder, places_in(earlier.value()), places_in(describe(resumed)));
+    const std::optional<std::string> reason =
+        has_finished ? "an output was lost" : RestartPoints::why_useless(resumed);
+    if (reason) {
+      Display(request_).say(
+          fmt::format("starting from the beginning, since {}. The restart point is kept as {}",
+                      *reason, RestartPoints::set_aside(folder)));
+      return false;
+    }
+    request_ = std::move(resumed);
+    put_outputs_back(RestartPoints::has_new_values(request_));
+    ledger_.inputs().clear();
+    ledger_.clear_log();
+    return true;
   }
 
   /// For a user who was detached when the job finished.
   Outcome show_log(bool has_stragglers) {
     const job::Summary summary = ledger_.summary().value_or(job::Summary{});
     // The keeper may have died before it could do this.
-    const node::JobDirectory directory(ledger_.folder());
-    const std::string& name = directory.job_name();
-    if (has_stragglers) directory.mark_end();
-    remove_signs_and_drafts(ledger_.folder(), name, files::directories_of(summary.outputs));
+    if (has_used_keys(ledger_)) {
+      const node::JobDirectory directory(ledger_.folder());
+      if (has_stragglers) directory.mark_end();
+      remove_signs_and_drafts(ledger_.folder(), directory.job_name(),
+                              files::directories_of(summary.outputs));
+    } else {
+      remove_hidden_files(ledger_.folder(), "", {});
+    }
     const std::string log = finished_log(ledger_);
     lock_.close();
     door_.close();
@@ -389,7 +361,7 @@ class Visit {
       viewer_->read_log();
     } else {
       Display display(request_);
-      display.print(log);
+      display.print(log.substr(std::min<std::size_t>(shown_bytes_, log.size())));
       display.say(fmt::format("the job finished earlier; remove {} to run it afresh",
                               ledger_.directory().string()));
     }
@@ -398,11 +370,9 @@ class Visit {
 
   /// No checkpoint may be resumed, wherever it lies. The job stays finished until its workers
   /// start.
-  void start_again(const Json& finished) {
-    const bool has_same_output = finished.value("output", "") == request_.job.output_directory;
+  void start_again(const std::string& reason) {
     Display(request_).say(
-        fmt::format("the job finished earlier, but {}, so it runs from the start",
-                    has_same_output ? "its files have changed" : "with another --output"));
+        fmt::format("the job finished earlier, but {}, so it runs from the start", reason));
     forget_earlier_run(request_);
     was_resumed_ = false;
   }
@@ -456,9 +426,10 @@ Outcome run_in_new_directory(Request& request) {
       Ledger(request.job_folder).state().value_or(RunState{.saved = 1}).saved == 0 &&
       !Ledger(request.job_folder).book().state().finish;
   if (outcome.status == ExitStatus::done || has_failed_unsaved) {
+    std::set<std::string> places = request.output_places;
+    places.insert(request.job.output_directory);
     if (has_failed_unsaved && request.job_folder->has("keys"))
-      forget_outputs(request.job_folder, node::JobDirectory(request.job_folder).job_name(),
-                     request.output_places);
+      forget_outputs(request.job_folder, node::JobDirectory(request.job_folder).job_name(), places);
     std::error_code ignored;
     fs::remove_all(directory, ignored);
   } else if (!is_done || request.saves()) {

@@ -6,6 +6,7 @@
 
 #include "base/version.h"
 #include "cluster/launch/activity.h"
+#include "cluster/launch/child.h"
 #include "cluster/launch/desk.h"
 #include "cluster/launch/inquiry.h"
 #include "cluster/launch/reception.h"
@@ -19,6 +20,21 @@ namespace fs = std::filesystem;
 constexpr char kStopped[] = "stopped; the same `tessel run` resumes the job";
 
 bool has_had_nodes(const Ledger& ledger) { return ledger.folder()->has("addresses"); }
+
+/// The machines may be well while the job's directory hangs, and must still be asked and told.
+void write_in_time(const Ledger& ledger, const std::function<void()>& write) {
+  const auto attempt = [&]() -> std::string {
+    try {
+      write();
+      return "";
+    } catch (const std::runtime_error& error) {
+      return error.what();
+    }
+  };
+  const std::string trouble = answer_of_child(attempt, std::chrono::seconds(20))
+                                  .value_or(ledger.directory().string() + " does not answer");
+  if (!trouble.empty()) throw WorldError(trouble);
+}
 
 /// And no rerun is under way.
 bool is_finished(const Ledger& ledger) {
@@ -55,7 +71,7 @@ bool add_what_is_witnessed(protocol::Status& status, const Ledger& ledger, bool 
   if (is_live) saved.include({status.saved, 0, status.generation});
   status.iteration = std::max(status.iteration, saved.iteration);
   try {
-    directory.book().make_lasting(saved, known);
+    write_in_time(ledger, [&] { directory.book().make_lasting(saved, known); });
     status.saved = saved.iteration;
     return true;
   } catch (const WorldError& error) {
@@ -189,10 +205,23 @@ bool has_missed_the_end(const Ledger& ledger, const protocol::Status& live) {
          live.state != JobState::ending && live.reason != protocol::kUnrecordedEnd;
 }
 
+bool has_missed_a_stop(const Ledger& ledger, const protocol::Status& live) {
+  const RunState run = ledger.state().value_or(RunState{});
+  if (!run.ended || run.state != JobState::stopped ||
+      (live.state != JobState::recovering && live.state != JobState::paused))
+    return false;
+  const auto ceiling = node::JobDirectory(ledger.folder()).book().state().memory.ceiling;
+  return ceiling && live.saved <= ceiling->iteration;
+}
+
 Json status_of(const fs::path& job_directory) {
   const Ledger ledger = Ledger::find(job_directory);
   auto live = has_had_nodes(ledger) ? ask_status(ledger.folder()) : std::nullopt;
-  if (live && is_finished(ledger) && has_missed_the_end(ledger, *live)) live.reset();
+  // Nodes that wait may have been started for an export.
+  if (live && is_finished(ledger) &&
+      (live->state == JobState::waiting || has_missed_the_end(ledger, *live)))
+    live.reset();
+  if (live && has_missed_a_stop(ledger, *live)) live.reset();
   protocol::Status status = live ? *live : recorded_status(ledger);
   if (!live && has_had_nodes(ledger) && !is_finished(ledger)) name_other_build(status, ledger);
   const bool is_noted =
@@ -236,7 +265,9 @@ std::string stop(const fs::path& job_directory) {
   // viewer would put another keeper in that one's place.
   const std::optional<life::Run> locked = ledger.kept_run();
   const life::Run named = ledger.book().state().run_to_stop(locked);
-  const auto ask = [&] { ledger.book().add(named, life::StopAsked{}, Durability::cached); };
+  const auto ask = [&] {
+    write_in_time(ledger, [&] { ledger.book().add(named, life::StopAsked{}, Durability::cached); });
+  };
   const bool is_attended = locked || ledger.has_viewers();
   try {
     if (is_attended) ask();

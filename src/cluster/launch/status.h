@@ -11,6 +11,9 @@ std::optional<protocol::Status> live_status(const Ledger& ledger);
 /// Whether the machines that say so take a job that has finished for one that has not. A rerun
 /// removes the summary before it lets any worker start, so they have missed the end.
 bool has_missed_the_end(const Ledger& ledger, const protocol::Status& live);
+/// The same for a stop that enough machines have confirmed. No epoch begins after one without a new
+/// run.
+bool has_missed_a_stop(const Ledger& ledger, const protocol::Status& live);
 
 /// What the job's coordinator says, or if nothing is running, how the last run ended.
 Json status_of(const std::filesystem::path& job_directory);

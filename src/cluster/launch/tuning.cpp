@@ -6,22 +6,30 @@
 #include <sstream>
 
 #include "base/encoding.h"
+#include "base/hash.h"
+#include "cluster/launch/frontier.h"
+#include "cluster/launch/log_file.h"
 
 namespace tessel::launch {
 namespace {
 
 void shorten_log(const Ledger& ledger, const life::Lasting& lasting) {
-  std::int64_t lines = 0;
-  std::istringstream(ledger.folder()->read(Ledger::kLogLength).value_or("")) >> lines;
-  if (lines > lasting.lines)
-    ledger.folder()->replace(Ledger::kLogLength,
-                             fmt::format("{} {}\n", lasting.lines, lasting.bytes));
+  Frontier(ledger.folder()).lower({.lines = lasting.lines});
+  const LogLength length = ledger.log_length();
+  if (length.lines <= lasting.lines ||
+      LogFile(ledger.folder(), length).written_bytes() < length.bytes)
+    return;
+  const std::string log = ledger.folder()->read(Ledger::kPrinted).value_or("");
+  const LogLength shorter{lasting.lines, lasting.bytes, hash_text(log.substr(0, lasting.bytes))};
+  ledger.folder()->replace(Ledger::kLogLength, shorter.text());
 }
 
 /// Nothing if one is missing or damaged.
 std::optional<job::Changes> read_changes(const life::Book& book) {
   job::Changes changes;
-  for (const auto& [number, fact] : book.state().tunings) {
+  const life::JobState state = book.state();
+  if (state.has_damaged_change) return std::nullopt;
+  for (const auto& [number, fact] : state.tunings) {
     const life::Tuned& tuned = *fact.as<life::Tuned>();
     auto values = encoding::decode<Values>(book.text_of(fact).value_or(""));
     if (!values || number != std::ssize(changes)) return std::nullopt;
@@ -68,6 +76,13 @@ Values new_values(const Request& request, const Ledger& ledger) {
   return new_values(request.tuned, request.job.parameters, changes_in(ledger));
 }
 
+Values coming_values(const Request& request, const Ledger& ledger) {
+  Values values = new_values(request, ledger);
+  for (const job::Change& change : changes_in(ledger))
+    if (!change.applied) values.insert(change.values.begin(), change.values.end());
+  return values;
+}
+
 void ask_for(const Values& values, const Ledger& ledger) {
   if (!values.empty()) record_change(ledger, changes_in(ledger).size(), {values});
 }
@@ -92,12 +107,12 @@ job::Changes recall_changes(const Request& request, const Ledger& ledger, job::C
   return all;
 }
 
-void make_room_for_changes(const Ledger& ledger) {
+void make_room_for_changes(const Ledger& ledger, bool is_late) {
   const life::JobState state = ledger.book().state();
   if (!state.lasting || (!state.finish && state.lasting->turn != state.turn) ||
       !has_unapplied_change(ledger))
     return;
-  shorten_log(ledger, *state.lasting);
+  shorten_log(ledger, is_late ? life::Lasting{} : *state.lasting);
   job::Changes changes = changes_in(ledger);
   for (std::size_t i = 0; i < changes.size(); ++i) {
     job::Change& change = changes[i];
@@ -106,6 +121,7 @@ void make_room_for_changes(const Ledger& ledger) {
     change.is_placed = state.finish.has_value();
     change.place = {state.finish ? state.finish->as<life::Finished>()->iterations : 0,
                     state.lasting->lines};
+    if (is_late) change.place = i > 0 ? changes[i - 1].place : job::Place{};
     record_change(ledger, i, change);
   }
 }

@@ -18,6 +18,8 @@ void record_change(const Ledger& ledger, std::size_t number, const job::Change& 
 Values new_values(Values values, const Values& first, const job::Changes& changes);
 /// Those of the command's tunables that differ from what was last asked for. Expects `settle`.
 Values new_values(const Request& request, const Ledger& ledger);
+/// Those, and the values of the changes that are yet to be made.
+Values coming_values(const Request& request, const Ledger& ledger);
 /// Does nothing if there are none. The caller holds the directory's door.
 void ask_for(const Values& values, const Ledger& ledger);
 
@@ -26,8 +28,9 @@ void ask_for(const Values& values, const Ledger& ledger);
 job::Changes recall_changes(const Request& request, const Ledger& ledger, job::Changes made);
 
 /// If the job has ended before a change was made, takes back its closing lines, so that the change
-/// can fall before them. The caller holds the keeper's lock.
-void make_room_for_changes(const Ledger& ledger);
+/// can fall before them. One that `is_late` for a finished job falls where the last change did, or
+/// at the start, and all lines are printed again. The caller holds the keeper's lock.
+void make_room_for_changes(const Ledger& ledger, bool is_late);
 
 /// Such as "`limit` = 200, `step` = 0.5".
 std::string describe_values(const Values& values);

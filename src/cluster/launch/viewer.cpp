@@ -17,7 +17,9 @@ namespace {
 constexpr int kPollMs = 100;
 std::atomic<int> warnings = 0, interrupts = 0;
 
-/// The whole lines that a file has beyond `offset`, which is moved past them.
+/// The whole lines that a file has beyond `offset`, which is moved past them. A full file server
+/// leaves zeros in place of what it refused, until the keeper writes that again. So the log's lines
+/// end at a zero byte that is not synced.
 std::string new_lines(const Ledger& ledger, const char* name, const FileDescriptor& file,
                       std::int64_t& offset) {
   // Only opening a file makes NFS look for news.
@@ -26,6 +28,13 @@ std::string new_lines(const Ledger& ledger, const char* name, const FileDescript
       .close();
   if (!file || ::lseek(file.get(), offset, SEEK_SET) < 0) return "";
   std::string text = file.read_to_end();
+  if (name == std::string_view(Ledger::kPrinted) && text.find('\0') != std::string::npos) {
+    const std::string synced = read_or_nothing(ledger.folder()->path(Ledger::kLogLength));
+    const std::int64_t sure = LogLength::parse(synced).value_or(LogLength{}).bytes - offset;
+    ::lseek(file.get(), offset, SEEK_SET);
+    text = file.read_to_end();  // It may have been mended and synced meanwhile.
+    text = text.substr(0, text.find('\0', std::max<std::int64_t>(sure, 0)));
+  }
   text.resize(text.rfind('\n') + 1);
   offset += text.size();
   return text;
@@ -57,12 +66,14 @@ void Viewer::open() {
   events_ = AppendedFile(first_.events == request_.events ? "" : request_.events);
   events_read_ = first_.first_event;
   signals_seen_ = 0;  // This may be another run than the one that was told.
+  has_asked_stop_ = false;
 }
 
 bool Viewer::is_same_job() const {
   const auto state = ledger_.state();
-  return ledger_.folder()->is_at_its_path() && ledger_.description() && state &&
-         state->life == first_.life;
+  return ledger_.folder()->is_at_its_path() && ledger_.description() &&
+         (state ? state->life == first_.life
+                : ledger_.folder()->has("state.json"));  // A full disk may leave it empty.
 }
 
 /// By the keeper whose files are open.
@@ -154,8 +165,15 @@ void Viewer::read_events(bool catching_up) {
 
 void Viewer::pass_on_signals() {
   const int signals = interrupts + warnings;
+  try {
+    if (signals > 0 && !has_asked_stop_ && is_same_job()) {
+      ledger_.book().add(run_, life::StopAsked{}, Durability::cached);
+      has_asked_stop_ = true;
+    }
+  } catch (const WorldError&) {
+    // It asks until the directory takes that.
+  }
   if (std::exchange(signals_seen_, signals) == signals) return;
-  if (is_same_job()) ledger_.book().add(run_, life::StopAsked{}, Durability::cached);
   if (interrupts > 1) {
     throw WorldError("detached while the job is stopping; `tessel status` tells how far it is");
   }

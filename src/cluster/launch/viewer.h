@@ -48,7 +48,7 @@ class Viewer {
   static constexpr std::chrono::seconds kProbePeriod{2};
   std::chrono::steady_clock::time_point next_probe_ =
       std::chrono::steady_clock::now() + kProbePeriod;
-  bool is_disk_full_ = false, has_seen_start_ = false;
+  bool is_disk_full_ = false, has_seen_start_ = false, has_asked_stop_ = false;
 };
 
 }  // namespace tessel::launch

@@ -1,6 +1,7 @@
 #include "cluster/life/book.h"
 
 #include <algorithm>
+#include "base/sealed.h"
 
 namespace tessel::life {
 
@@ -29,8 +30,13 @@ JobState Book::lasting_state() const {
   return fold(std::move(seen), job_);
 }
 
+std::optional<std::string> Book::text_of(const Fact& fact) const {
+  const std::optional<std::string> text = shelf_->read(fact.name);
+  return text && fact.has_checksums ? unseal(*text) : text;
+}
+
 void Book::add(Run run, const Statement& what, Durability durability, std::string_view text) const {
-  shelf_->put(make_fact(run, what).name, text, durability);
+  shelf_->put(make_fact(run, what).name, text.empty() ? "" : seal(text), durability);
   if (durability == Durability::synced) shelf_->sync();
 }
 

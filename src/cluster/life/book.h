@@ -39,8 +39,8 @@ class Book {
   /// The same for whoever will act or speak on it: a writer may not have synced its fact yet, or
   /// have been killed before it could.
   JobState lasting_state() const;
-  /// Nothing if the fact has been superseded meanwhile.
-  std::optional<std::string> text_of(const Fact& fact) const { return shelf_->read(fact.name); }
+  /// Nothing if the fact has been superseded meanwhile, or its text is damaged.
+  std::optional<std::string> text_of(const Fact& fact) const;
 
   void add(Run run, const Statement& what, Durability durability, std::string_view text = {}) const;
   void sync() const { shelf_->sync(); }

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <type_traits>
 #include <vector>
+#include "base/hash.h"
 
 namespace tessel::life {
 namespace {
@@ -64,6 +65,7 @@ Fact make_fact(Run run, Statement what) {
   for_each_number(what, [&](auto number) {
     name += fmt::format("{}{}", name.ends_with('.') ? "" : "_", number);
   });
+  name += fmt::format("+{:08x}", std::uint32_t(hash_text(name)));
   return {std::move(name), run, what};
 }
 
@@ -82,8 +84,12 @@ std::optional<Fact> parse_fact(const std::string& name) {
       next = std::from_chars(next, end, number).ptr;
       if (next != end) ++next;
     });
-    if (Fact fact = make_fact(run, what); fact.name == name) return fact;
-    return Fact{name, run, Garbled{std::holds_alternative<Voted>(what)}};
+    const std::string whole = make_fact(run, what).name;
+    if (name == whole || name == whole.substr(0, whole.find('+')))
+      return Fact{name, run, what, /*has_checksums=*/name == whole};
+    return Fact{name, run,
+                Garbled{std::holds_alternative<Voted>(what),
+                        std::holds_alternative<Tuned>(what) && !name.ends_with(".partial")}};
   }
   if (name.starts_with('.')) return std::nullopt;
   return Fact{name, 0, Garbled{.was_vote = true}};

@@ -1,12 +1,14 @@
 // What has happened in a job's life. Each fact is one file in the job's folder `job.facts`, and is
 // never changed. All that `fold` needs is in the file's name:
 //
-//   RUN.KIND.N_N_N     the numbers are those of the kind's TESSEL_FIELDS, in decimal
-//   3.stop.            `tessel stop` was given for run 3
-//   3.published.4      the outputs that the fourth keeper saw finished are in place
+//   RUN.KIND.N_N_N+SUM   the numbers are those of the kind's TESSEL_FIELDS, in decimal
+//   3.stop.+SUM          `tessel stop` was given for run 3
+//   3.published.4+SUM    the outputs that the fourth keeper saw finished are in place
+//
+// SUM is eight hexadecimal digits of the checksum of all before it. Format 1 had no checksums.
 //
 // So one listing reads them all, no fact can be torn, and a full disk still takes most. A few kinds
-// have a **text** too, which is the file's contents.
+// have a **text** too, which is the file's contents, sealed as in base/sealed.h.
 //
 // A **run** begins when a user's command starts a keeper. A keeper that takes a dead one's place,
 // unasked, goes on with the same run. Keepers are numbered through all runs, by their **turn**.
@@ -167,6 +169,7 @@ struct Unanswered {
 struct Garbled {
   static constexpr std::string_view kKind = "garbled";
   bool was_vote = false;
+  bool was_change = false;  // And no draft. It is never removed either.
   TESSEL_NO_FIELDS
 };
 
@@ -178,6 +181,7 @@ struct Fact {
   std::string name;
   Run run = 0;
   Statement what;
+  bool has_checksums = true;
 
   template <class Kind>
   const Kind* as() const {

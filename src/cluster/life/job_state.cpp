@@ -47,6 +47,7 @@ void add(JobState& state, const Fact& fact, JobId job) {
       [&](const Begun& begun) {
         if (fact.run == state.run) state.keepers.insert(begun.keeper);
         state.is_on_network = begun.is_on_network;
+        state.keeper = begun.keeper;
       },
       [&](const Voted& voted) {
         if (voted.job != job) return;
@@ -94,6 +95,7 @@ void add(JobState& state, const Fact& fact, JobId job) {
         if (word.job == job) state.last_words.push_back(fact);
       },
       [&](const Garbled& garbled) {
+        state.has_damaged_change |= garbled.was_change;
         if (!garbled.was_vote || (state.vote && state.vote->run > fact.run)) return;
         state.has_whole_vote = false;
         state.memory.ceiling.reset();  // It may have accepted an epoch.
@@ -145,6 +147,7 @@ bool supersedes(const Fact& later, const Fact& fact) {
           [&](const Tuned& one) { return is_next && later.as<Tuned>()->number == one.number; },
           [&](const Unanswered&) { return is_next_run; },
           [&](const Garbled& one) {
+            if (one.was_change) return false;
             return one.was_vote ? next_vote != nullptr && fact.run > 0 : is_next_run;
           },
           [&](const auto&) { return is_next; }},
@@ -161,6 +164,11 @@ bool JobState::may_take_over() const { return !end || !end->as<Ended>(); }
 
 Run JobState::run_to_stop(std::optional<Run> locked) const {
   return std::max(run, locked.value_or(0));
+}
+
+bool JobState::is_superseded(const Begun& begun) const {
+  return turn > begun.turn ||
+         (turn == begun.turn && keeper != begun.keeper && keepers.contains(keeper));
 }
 
 bool JobState::is_stop_asked(Run of) const { return stopped_run >= of; }

@@ -10,8 +10,9 @@
 namespace tessel::life {
 
 struct JobState {
-  Run run = 0;    // The latest that has begun.
-  Turn turn = 0;  // Of the latest keeper.
+  Run run = 0;               // The latest that has begun.
+  Turn turn = 0;             // Of the latest keeper.
+  std::uint64_t keeper = 0;  // That one. Of two that took the same turn, only one counts.
   Run stopped_run = -1;
   std::set<std::uint64_t> keepers;  // Of that run.
   bool is_on_network = false;
@@ -24,6 +25,7 @@ struct JobState {
 
   std::map<std::int64_t, Fact> tunings;  // The latest `Tuned` of each number.
   std::optional<Lasting> lasting;        // The latest.
+  bool has_damaged_change = false;
 
   std::vector<Asked> asked;  // In order.
   std::int64_t last_asked = 0, last_answered = 0;
@@ -43,6 +45,8 @@ struct JobState {
   /// The run that a stop names. `locked` is the one for which the keeper's lock is held, which may
   /// not have begun yet.
   Run run_to_stop(std::optional<Run> locked) const;
+  /// Whether another keeper has begun since that one. It may then change nothing more.
+  bool is_superseded(const Begun& begun) const;
   bool is_stop_asked(Run of) const;
   /// Whether all is computed, logged and in place.
   bool is_finished() const;

@@ -41,6 +41,9 @@ class Step {
 
   void hear(const hears::Tick& tick) {
     if (state_.has_ended()) return await_nodes();
+    // It has lost its lock. Whatever it did now would undo the work of the keeper that has that.
+    if (tick.facts && state_.begun && tick.facts->is_superseded(*state_.begun))
+      return act(does::Vanish{});
     // Nothing can stop or show such a job, and it could overwrite the outputs of the next.
     if (tick.has_lost_directory)
       return end_at_once("the job's directory has been removed, so the job is ended");

@@ -149,6 +149,7 @@ using Actions = std::vector<Action>;
 struct KeeperState {
   // These never change.
   Run run = 0;
+  std::optional<Begun> begun;
   Launcher launcher = Launcher::simulated;
   int machines = 0, spares = 0;
   bool saves = false;

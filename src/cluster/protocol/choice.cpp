@@ -23,8 +23,9 @@ std::optional<Record> latest_record(Candidates candidates, const Circumstances& 
   auto worth = [&](const Record& record) {
     const Epoch epoch = record.checkpoint.epoch;
     const std::int64_t iteration = record.checkpoint.iteration;
-    const bool is_superseded =
-        iteration > 0 && iteration == now.witnessed.iteration && epoch.number < now.witnessed.epoch;
+    const bool is_superseded = !record.checkpoint.is_start() &&
+                               iteration == now.witnessed.iteration &&
+                               epoch.number < now.witnessed.epoch;
     return std::tuple(iteration >= now.witnessed.iteration, !is_superseded, record.version());
   };
   const Record* latest = nullptr;
@@ -101,7 +102,7 @@ std::vector<CopySource> sources_of(const CheckpointId& checkpoint, Candidates ca
 /// Empty if every tile of `checkpoint` is within reach, and otherwise why not.
 std::string tiles_lacking(const JobTerms& job, const CheckpointId& checkpoint,
                           Candidates candidates, const Circumstances& now) {
-  if (checkpoint.iteration == 0) return {};
+  if (checkpoint.is_start()) return {};
   if (now.damaged.contains(checkpoint)) {
     return fmt::format(
         "every copy within reach of some tile of iteration {} is damaged; bring back a machine "
@@ -178,7 +179,7 @@ CheckpointId best_within_reach(const JobTerms& job, Candidates candidates,
     for (const Holding& holding : candidate.promise->holdings) held.insert(holding.checkpoint);
   }
   for (const CheckpointId& one : held) {
-    if (one.iteration > best.iteration && tiles_lacking(job, one, candidates, now).empty()) {
+    if (one.point() > best.point() && tiles_lacking(job, one, candidates, now).empty()) {
       best = one;
     }
   }
@@ -215,7 +216,7 @@ CheckpointId origin_of(const JobTerms& job, const Record& record, Candidates can
   const auto is_current = [](auto& one) { return one.promise->current && one.promise->record; };
   if (std::ranges::any_of(candidates, is_current)) return origin;
   for (const CheckpointId& one : job.archived) {
-    if (one.epoch >= record.epoch && one.iteration > origin.iteration && !now.damaged.contains(one))
+    if (one.epoch >= record.epoch && one.point() > origin.point() && !now.damaged.contains(one))
       origin = one;
   }
   return origin;

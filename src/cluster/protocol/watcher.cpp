@@ -26,6 +26,7 @@ Watcher::Watcher(Messenger& messenger, Desk& desk, JobTerms job, const Memory& m
       next_line_(told.logged_lines),
       logged_lines_(told.logged_lines),
       told_saved_(std::min(told.saved, memory.witnessed.iteration)),
+      frontier_(told.frontier.after({.lines = told.logged_lines})),
       replaced_(std::move(told.replaced)),
       consent_(consent),
       look_{.is_wanted = !job_.archive.empty()} {}
@@ -137,7 +138,7 @@ bool Watcher::heed_notes() try {
 
 void Watcher::put_off_changes() {
   for (job::Change& change : job_.changes)
-    if (!change.is_placed) change.place = {beyond_writes_, next_line_};
+    if (!change.is_placed) change.place = frontier_.after({beyond_writes_, next_line_});
 }
 
 void Watcher::attach() {
@@ -158,7 +159,17 @@ void Watcher::add_change(job::Change change) {
 }
 
 void Watcher::recall(const job::Changes& made) {
-  if (job::count_alike(made, job_.changes) == made.size()) return;
+  const std::size_t alike = job::count_alike(made, job_.changes);
+  if (alike == made.size()) return;
+  if (!frontier_.is_reached_at(made[alike].place)) {
+    refusal_ = fmt::format(
+        "the job cannot resume, because its checkpoint has a change to the tunables after "
+        "iteration {}, "
+        "and its log or its outputs go on from there without that. Restore its directory and its "
+        "scratch from one backup",
+        made[alike].place.iterations);
+    return stop();
+  }
   std::optional<job::Changes> mended = handlers_.on_recalled(made);
   if (!mended) return;
   job_.changes = std::move(*mended);
@@ -307,7 +318,8 @@ void Watcher::pass_on(Event event) {
       if (!std::exchange(awaits_start_, false)) return;
       break;
     case Event::Kind::saved:
-      return;
+      if (!event.is_interim || event.iteration != told_saved_) return;
+      break;
     case Event::Kind::paused:
       tell_failures();
       at_stake_ = event.at_stake;
@@ -408,6 +420,9 @@ void Watcher::saw_last_word(LastWord word) {
   if (word.outcome.stopped && !has_had_part) return;
   lose_coordinator();
   pass_on(std::move(word.lines));
+  // The message of a job that has finished is a warning, which no client may have heard.
+  if (word.outcome.status == ExitStatus::done && !word.outcome.message.empty())
+    warn(std::exchange(word.outcome.message, {}));
   end(std::move(word.outcome));
 }
 

@@ -48,6 +48,7 @@ class Watcher {
     /// The lives of those that have died, if this one takes their place without the user's asking.
     /// It then owes the job any stop that they have missed.
     std::set<std::string> replaced;
+    job::Place frontier;  // Beyond every line that was shown, and every write that was published.
   };
 
   /// `memory` and `told` are what the job's directory says.
@@ -70,6 +71,8 @@ class Watcher {
   bool expects_end() const { return ending_ || (has_coordinator() && is_job_stopping_); }
   /// The user agrees to give up what the present pause names. Without one, this does nothing.
   void accept_older();
+  /// For `record_end`: the job will need its last checkpoint again.
+  void keep_checkpoint() { ending_.value().is_whole = false; }
   /// The user has asked for one more.
   void add_change(job::Change change);
   std::size_t changes() const { return job_.changes.size(); }
@@ -119,6 +122,7 @@ class Watcher {
   Diary diary_;
   std::int64_t next_line_, logged_lines_, told_saved_;
   std::int64_t beyond_writes_ = 0;  // The first iteration that ends after all that it has heard of.
+  job::Place frontier_;             // Of what earlier clients have passed on.
   std::set<std::string> replaced_;
   Consent consent_;
 

@@ -39,9 +39,12 @@ std::string version_needed(const std::string& command, Words words) try {
   };
   if (command == "node") return own_file(value_of("--join", words), "/keys/version");
   if (command == "run") {
-    // The directory of a job without checkpoints may be used for any other.
-    const nlohmann::json job = job_in(value_of("--job", words));
-    return job.is_object() && job.value("checkpoints", false) ? job.value("version", "") : "";
+    // The directory of a job that has nothing to go on from may be used for any other.
+    const std::string directory = value_of("--job", words);
+    const nlohmann::json job = job_in(directory);
+    if (!job.is_object()) return "";
+    const bool has_point = !own_file(directory, "/restart.point/point").empty();
+    return has_point || job.value("checkpoints", false) ? job.value("version", "") : "";
   }
   if (command == "status" || command == "stop" || command == "export" || command == "report")
     for (const std::string& word : words)

@@ -1,6 +1,6 @@
 // Restart points: what a job on one machine keeps, so that the same command can resume it. One disk
-// is not two, so they are never called saved, and no promise rests on them. Whenever one cannot be
-// used, the job starts from the beginning. All is in one folder of the job's directory:
+// is not two, so they are never called saved, and no promise rests on them. All is in one folder of
+// the job's directory:
 //
 //   point      the record of the latest, which is replaced once all that it names is synced
 //   *.copy     each worker's tiles (tiles.h)
@@ -12,6 +12,7 @@
 #include <chrono>
 
 #include "base/hash.h"
+#include "cluster/launch/frontier.h"
 #include "cluster/launch/local_outputs.h"
 #include "cluster/launch/restart/board.h"
 #include "cluster/node/input_list.h"
@@ -30,12 +31,12 @@ struct RestartPoint {
   std::int64_t last_line = -1, line_bytes = 0;
   std::uint64_t hash_of_lines = 0;
   job::Inputs inputs;
-  std::map<std::string, Kept> kept;               // By name.
-  std::string published;                          // From `files::Publisher::memory`.
+  std::map<std::string, Kept> kept;  // By name.
+
   std::map<std::string, std::string> parameters;  // With which the job began.
   job::Changes changes;                           // To its tunables since.
-  TESSEL_FIELDS(id, processes, last_line, line_bytes, hash_of_lines, inputs, kept, published,
-                parameters, changes)
+  TESSEL_FIELDS(id, processes, last_line, line_bytes, hash_of_lines, inputs, kept, parameters,
+                changes)
 };
 
 /// The command's side.
@@ -44,9 +45,16 @@ class RestartPoints {
   static constexpr char kFolder[] = "restart.point";
   static bool is_one_in(const OwnFolder& job_folder);
 
-  /// Takes up the point that an earlier run has left, if it can be used: `outputs` then has its
-  /// files back. Otherwise it tells the user why not. An unusable point stays until this run
-  /// replaces it or writes a file, so a command that was mistyped can be stopped with nothing lost.
+  /// Why the request's job cannot go on from its point, or nothing if it can: that is damaged, or
+  /// an input has changed. Throws a Refusal if it is another job's.
+  static std::optional<std::string> why_useless(const Request& request);
+  /// Whether the request would change a tunable of a point that is of use.
+  static bool has_new_values(const Request& request);
+  /// Renames it, so that it is no longer in the way. Returns its new path.
+  static std::string set_aside(const OwnFolder& job_folder);
+
+  /// Takes up any point that an earlier run has left, which must be of use. `outputs` then has its
+  /// files back.
   RestartPoints(const Request& request, const job::Job& job, LocalOutputs& outputs,
                 Display& display);
 
@@ -58,15 +66,22 @@ class RestartPoints {
   std::string take_earlier_lines() { return std::exchange(earlier_lines_, {}); }
   std::int64_t last_line() const { return last_line_; }
 
-  /// Those of earlier runs, and then this command's, which falls at the point that it resumes.
+  /// Those of earlier runs, and then this command's, which follows the point and the frontier.
   const job::Changes& changes() const { return changes_; }
+  /// Returns whether that is news.
+  bool note_applied(std::size_t change, std::int64_t iteration);
+  /// For a run that has finished. If a change was never made, this moves it to the last iteration,
+  /// and returns true.
+  bool bring_changes_forward(std::int64_t iterations);
 
   void note_line(const node::says::Line& line);
   void note_input(const job::Input& input);
   const job::Inputs& inputs() const { return inputs_; }
   /// Comes before a file is published. That outlasts a kill, so a resumed run must not look again
   /// at a folder that this one has looked at: it would find the file too early.
-  void prepare_for_write();
+  void prepare_for(const std::vector<job::Output>& writes);
+  /// For a run that has not finished, once all is published: lets the next take its outputs back.
+  void record_outputs();
 
   bool is_due() const { return Clock::now() >= due_; }
   /// Asks the workers for a point. False if there is to be none, as when they have ended no
@@ -88,23 +103,19 @@ class RestartPoints {
     int answers = 0;
     std::string error;
     Clock::duration took{};
+    std::optional<SavedOutputs> saved_outputs;
   };
 
   OwnFolder folder() const { return job_folder_->make_folder(kFolder); }
   node::InputList later_listings() const;
-  std::optional<RestartPoint> read() const;
-  /// Returns its lines. Throws a UserError that says why it cannot be used.
-  std::string verify(const RestartPoint& point) const;
   void resume();
+  void write_record(RestartPoint& point) const;
   void take_new_values();
   void write_lines();
   void add_files_and_lines(RestartPoint& point);
   void record(RestartPoint point);
   void give_up_for_now(const std::string& error);
   void remove_the_rest() const;
-  void remove_unusable() {
-    if (has_unusable_) remove();
-  }
 
   node::JobFolder job_folder_;
   const job::Job& job_;
@@ -125,7 +136,9 @@ class RestartPoints {
   Hasher hash_of_lines_;
   Clock::time_point due_;
   std::optional<Attempt> next_;
-  bool has_unusable_ = false;
+  // These two only if it has tunables.
+  std::optional<Frontier> frontier_;
+  std::optional<SavedOutputs> saved_outputs_;
   std::int64_t complained_at_ = -1;  // The latest point then.
 };
 

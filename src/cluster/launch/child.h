@@ -1,0 +1,16 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <optional>
+#include <string>
+
+namespace tessel::launch {
+
+/// What `work` returns in a child process, which has no standard streams. Nothing if it throws,
+/// dies or takes too long. It is then left to itself, since a process that waits for a disk cannot
+/// be ended.
+std::optional<std::string> answer_of_child(const std::function<std::string()>& work,
+                                           std::chrono::seconds patience);
+
+}  // namespace tessel::launch

@@ -1,0 +1,153 @@
+#include "cluster/launch/reruns.h"
+
+#include <fmt/format.h>
+
+#include <fcntl.h>
+#include "base/files/paths.h"
+#include "cluster/launch/display.h"
+#include "cluster/launch/identity.h"
+#include "cluster/launch/publishing.h"
+#include "cluster/launch/saved_outputs.h"
+#include "cluster/launch/tuning.h"
+#include "cluster/node/job_directory.h"
+#include "cluster/node/moves.h"
+
+namespace tessel::launch {
+namespace {
+
+using life::LostOutputs;
+using life::Rerun;
+
+/// Whether its nodes have removed the last checkpoint. They keep it in a scratch of the user's
+/// choosing, for pieces or tunables, and if an output was lost before the job's end.
+bool is_scratch_cleared(const Request& request, const job::Summary& summary) {
+  return request.machines.scratch.empty() && !request.machines.simulated && !summary.has_pieces &&
+         request.tunables.empty() && node::book_in(request.job_folder).state().is_finished();
+}
+
+/// A user's nodes may have been given another scratch.
+bool may_have_checkpoint(const Request& request, const job::Summary& summary) {
+  return !is_scratch_cleared(request, summary) || request.machines.launcher == Launcher::user ||
+         !request.archive.empty();
+}
+
+/// A checkpoint reads the job's own files from its stage, which went when the job finished. Those
+/// that have not been written since are among the outputs.
+void stage_again(const Ledger& ledger) {
+  for (const job::Output& write : job::last_writes(listed_writes(ledger.folder())))
+    if (write.is_kept && write.dataset.empty())
+      link_or_copy(FileDescriptor::open(write.file.path, O_RDONLY),
+                   files::Stage::make(write.file).folder().descriptor(), write.file.name);
+}
+
+/// The keeper may have died before it could.
+bool publish_late(const Request& request) {
+  return publish_the_rest(request, [&](const std::string& text) { Display(request).say(text); });
+}
+
+/// One machine does not hash its outputs, so this goes by their stamps.
+bool are_as_published(const Ledger& ledger, const job::Summary& summary) {
+  files::UserFiles files([](const std::string&) {});
+  PublishedLog log(ledger.folder());
+  files::Publisher publisher(files, log);
+  return std::ranges::all_of(
+      summary.outputs, [&](const std::string& path) { return publisher.is_as_published(path); });
+}
+
+bool has_same_inputs(const Request& request, const job::Summary& summary) try {
+  require_unchanged_inputs(request, /*has_results=*/true);
+  require_no_new_matches(Ledger(request.job_folder), summary);
+  return true;
+} catch (const Refusal&) {
+  return false;
+}
+
+}  // namespace
+
+Verdict judge_rerun(const Request& request, const Json& finished) {
+  const Ledger ledger(request.job_folder);
+  const job::Summary summary = ledger.summary().value_or(job::Summary{});
+  const bool has_just_ended = publish_late(request);
+  const Values coming = coming_values(request, ledger);
+  const bool has_change = !coming.empty();
+  const auto late = std::ranges::find_if(
+      request.spent_tunables, [&](const std::string& name) { return coming.contains(name); });
+  const bool is_late = late != request.spent_tunables.end();
+  const bool has_same_output = node::relocation_in(*ledger.folder())(
+                                   finished.value("output", "")) == describe(request)["output"];
+  Results results{.lost = LostOutputs::earlier};
+  if (ledger.summary() && has_same_output)
+    results = has_just_ended && !has_change ? Results{} : results_of(summary);
+  if (!has_change && !ledger.has_whole_log()) results.lost = LostOutputs::earlier;
+  const bool has_own_files = !summary.reads_own_files || results.lost == LostOutputs::none;
+  const Rerun rerun = life::rerun_of(
+      {results.lost, has_change, is_late, has_own_files && may_have_checkpoint(request, summary)});
+  // The workers would notice too, but by then the job would no longer count as finished.
+  require_unchanged_inputs(request, /*has_results=*/rerun == Rerun::show_log);
+  if (!has_just_ended) require_no_new_matches(ledger, summary);
+  if (const auto missing = missing_input(ledger); missing && rerun == Rerun::from_the_start) {
+    throw Refusal(fmt::format(
+        "the job finished earlier, but not all its outputs are as it left them. It would have to "
+        "run from the start, and {} is not here. Put that back, or if only its machines have it, "
+        "remove {} to run it afresh",
+        missing->description(), ledger.directory().string()));
+  }
+  if (rerun == Rerun::show_log && finished.value("pieces", false) != request.job.pieces) {
+    throw Refusal(fmt::format(
+        "the job finished earlier {} --pieces, and its outputs stand as it wrote them. Undo that "
+        "change to see its log, or remove {} to run it afresh",
+        request.job.pieces ? "without" : "with", ledger.directory().string()));
+  }
+  if (rerun != Rerun::show_log) remember_outputs(ledger, summary);
+  std::set<std::string> places = files::directories_of(summary.outputs);
+  places.insert({finished.value("output", ""), request.job.output_directory});
+  forget_outputs(ledger.folder(), node::JobDirectory(ledger.folder()).job_name(), places);
+  if (rerun == Rerun::repeat_end && summary.reads_own_files) stage_again(ledger);
+  const std::string reason =
+      !has_same_output ? "with another --output"
+      : is_late        ? fmt::format("other iterations followed the loop that `{}` ends", *late)
+                       : "its files have changed";
+  return {rerun, std::move(results.standing), reason, is_late};
+}
+
+void consent_to_recompute(Request& request) {
+  const std::optional<job::Summary> summary = Ledger(request.job_folder).summary();
+  // It would give the checkpoint up for want of any file that it only might read.
+  if (summary && summary->reads_own_files) return;
+  request.consent.given = true;
+  if (summary && is_scratch_cleared(request, *summary))
+    request.consent.named = std::max(request.consent.named, std::optional(summary->iterations));
+}
+
+bool has_finished_here(Request request, const Json& finished) {
+  const Ledger ledger(request.job_folder);
+  try {
+    settle(request, finished);
+  } catch (const std::runtime_error&) {
+    // Another job would leave this one's inputs half replaced.
+    if (ledger.book().state().outputs == life::JobState::Outputs::waiting) throw;
+    return false;
+  }
+  node::note_places(*ledger.folder(), places_in(finished), places_in(describe(request)));
+  const bool has_just_ended = publish_late(request);
+  const job::Summary summary = ledger.summary().value_or(job::Summary{});
+  const bool has_change =
+      !new_values(request.tuned, finished.at("parameters").get<Values>(), {}).empty();
+  const bool stands = ledger.book().state().is_finished() &&
+                      (has_just_ended || are_as_published(ledger, summary)) &&
+                      finished.value("pieces", false) == request.job.pieces &&
+                      ledger.has_whole_log();
+  const bool lacks_profile = request.job.profile && summary.steps.empty();
+  const LostOutputs lost = stands && !lacks_profile ? LostOutputs::none : LostOutputs::earlier;
+  if (life::rerun_of({lost, has_change}) == Rerun::show_log && has_same_inputs(request, summary))
+    return true;
+  const job::Inputs replaced = changed_among(replaced_inputs(ledger, summary), request);
+  if (replaced.empty()) return false;
+  throw Refusal(
+      fmt::format("the job finished earlier, and replaced {}. It would have to run from the start, "
+                  "and that file is no longer what it began with. "
+                  "Put the first one back, or remove {} to run it on the file as it is now",
+                  replaced.begin()->second.description(), ledger.directory().string()));
+}
+
+}  // namespace tessel::launch

@@ -1,0 +1,96 @@
+#include "tools/cli/spent_tunables.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "compiler/lower/program_facts.h"
+#include "front/tree/walk.h"
+
+namespace tessel::cli {
+namespace {
+
+using Variables = std::set<tree::VariableId>;
+
+/// Looks for a loop with iterations whose end depends on some variables. Arguments follow a
+/// tunable, and a `let` does not.
+class Search {
+ public:
+  enum class Among { all_loops, last_loops };
+
+  Search(const tree::Program& program, const lower::ProgramFacts& facts, Among among)
+      : program_(program), facts_(facts), among_(among) {}
+
+  bool finds(const tree::Block& block, const Variables& tuned) {
+    for (const tree::Stmt& stmt : std::views::reverse(block)) {
+      if (!iterates(stmt)) continue;
+      if (finds(stmt, tuned)) return true;
+      if (among_ == Among::last_loops) break;
+    }
+    return false;
+  }
+
+ private:
+  bool finds(const tree::Stmt& stmt, const Variables& tuned) {
+    const auto is_tuned = [&](const tree::Expr& expr) {
+      return expr.op == tree::Op::variable && tuned.contains(tree::VariableId(expr.id));
+    };
+    if (const auto* branch = std::get_if<tree::If>(&stmt.node))
+      return finds(branch->then, tuned) || finds(branch->otherwise, tuned);
+    if (const auto* loop = std::get_if<tree::Loop>(&stmt.node))
+      return (loop->counter && tree::find_expr(loop->counter->range, is_tuned) != nullptr) ||
+             (loop->condition && tree::find_expr(*loop->condition, is_tuned) != nullptr) ||
+             tree::any_expr(loop->prelude, is_tuned) || finds(loop->body, tuned);
+    const auto& call = std::get<tree::Call>(stmt.node);
+    const tree::Function& function = program_.functions[call.function];
+    Variables inner = tuned;
+    for (std::size_t i = 0; i < call.values.size(); ++i)
+      if (tree::find_expr(call.values[i], is_tuned) != nullptr)
+        inner.insert(function.parameters[i]);
+    return entered_.emplace(call.function, inner).second && finds(function.body, inner);
+  }
+
+  bool iterates(const tree::Stmt& outer) {
+    bool found = false;
+    tree::for_each_statement(outer, [&](const tree::Stmt& stmt) {
+      if (const auto* loop = std::get_if<tree::Loop>(&stmt.node))
+        found = found || loop->iterate ||
+                (!program_.sources[stmt.span.file].library && facts_.has_parallel_work(stmt));
+      if (const auto* call = std::get_if<tree::Call>(&stmt.node))
+        found = found || iterates(call->function);
+    });
+    return found;
+  }
+
+  bool iterates(tree::FunctionId function) {
+    if (iterating_.emplace(function, false).second)
+      iterating_[function] =
+          std::ranges::any_of(program_.functions[function].body,
+                              [this](const tree::Stmt& stmt) { return iterates(stmt); });
+    return iterating_[function];
+  }
+
+  const tree::Program& program_;
+  const lower::ProgramFacts& facts_;
+  Among among_;
+  std::set<std::pair<tree::FunctionId, Variables>> entered_;
+  std::map<tree::FunctionId, bool> iterating_;
+};
+
+}  // namespace
+
+std::set<std::string> spent_tunables(const tree::Program& program) {
+  std::set<std::string> names;
+  if (std::ranges::none_of(program.parameters, &tree::Parameter::is_tunable)) return names;
+  const lower::ProgramFacts facts(program);
+  for (const tree::Parameter& parameter : program.parameters) {
+    const auto ends_one = [&](Search::Among among) {
+      return Search(program, facts, among).finds(program.main, {parameter.variable});
+    };
+    if (parameter.is_tunable && ends_one(Search::Among::all_loops) &&
+        !ends_one(Search::Among::last_loops))
+      names.insert(program.variables[parameter.variable].name);
+  }
+  return names;
+}
+
+}  // namespace tessel::cli
