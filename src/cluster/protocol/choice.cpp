@@ -55,7 +55,8 @@ std::string quorum_lacking(const Configuration& configuration, Candidates fit,
   informed |= 2 * current >= configuration.size();
   const bool vouched = now.watched && !now.is_contested;
   if (present == configuration.size() && (informed || vouched)) return {};
-  std::size_t counted = vouched && now.all_have_arrived ? present : current;
+  std::size_t counted =
+      vouched && now.all_have_arrived && !now.has_missed_saves ? present : current;
   if (2 * counted + now.watched > configuration.size()) return {};
   return fmt::format(
       "only {} of the {} machines that hold the job's record can vote, and a majority is needed; "
