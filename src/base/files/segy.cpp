@@ -123,6 +123,7 @@ Shape cube_by(const LinePlaces& places, const InputFile& file, const Traces& tra
   const int slow = lines_of(offsets)[0] == first[0] ? 0 : 1;
   std::int64_t line = offsets;
   while (line < traces.count && lines_of(line)[slow] == first[slow]) line += offsets;
+  if (slow == 1 && line == traces.count) return {line / offsets, 1, offsets};  // As in `geometry`.
   return traces.count % line == 0 ? Shape{traces.count / line, line / offsets, offsets} : Shape{};
 }
 
