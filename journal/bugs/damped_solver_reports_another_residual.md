@@ -8,6 +8,6 @@
 
 **Fix.** The outcome has the measured norm of `b - apply(x)`. `watch` gets the recurrence's residual without the damped part.
 
-**Cost.** A damped solver takes the norm of its step in each iteration. No `x` changes.
+**Cost.** Six more scalars. No `x` changes.
 
 **Test.** `test_a_damped_solver_reports_the_residual_without_the_damping` in `tests/library/test_outcomes.py`, against SciPy's iterates.

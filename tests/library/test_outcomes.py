@@ -1,5 +1,7 @@
 """What the solvers report, and what they tell `watch`, against SciPy and against their own answers."""
 
+import json
+
 import numpy as np
 import pytest
 from scipy.sparse import linalg
@@ -92,3 +94,19 @@ def test_a_number_fills_its_part_of_many_right_sides(tessel):
         let outcomes = lsqr_many(fn(v) = (2 * v, 1 * v), fn(y) = 2 * y.0 + y.1, (d, 0), x)
         print "{min(x):.3f} {max(x):.3f}" """)
     assert tessel("run", program, "-n", 2).stdout == "4.000 4.000\n"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/damped_side_stalls_when_its_tolerance_is_tightened.md")
+def test_a_damped_side_that_had_stopped_follows_a_tightened_tolerance(tessel):
+    program = tessel.write(SIDES + """tunable tolerance = 1e-2
+        fn scale(v: [Line, Sides] f64) { var y: [Line, Sides] f64; [i in Line, s in Sides] y = v * (1 + i * (s + 0.01)); return y }
+        print all(lsqr_many(scale, scale, B, X, damping = 0.01, tolerance = tolerance).converged)""")
+    command = "run", program, "--job", "job", "--simulate-machines", 2, "-n", 2, "--allow-memory-scratch"
+    tessel(*command)
+    assert tessel(*command, "--set", "tolerance=1e-6").stdout == "true\n"
+
+
+@pytest.mark.parametrize("solver", ["lsqr", "lsmr"])
+def test_watching_a_damped_solver_costs_no_round(tessel, solver):
+    program = tessel.write(SIDES + f"print {solver}(apply_all, apply_all, B, X, damping = 0.1, watch = fn(k, r) {{ print r }})")
+    assert [loop["rounds"] for loop in json.loads(tessel("explain", program, "--json").stdout)["loops"]] == [2]
