@@ -49,3 +49,10 @@ def test_one_that_is_fetched_guarded_or_asked_about_does_not(tessel, way):
         each s in 0..2 { [i in R] t[s, i] += if t[s, i] > 0 then log(b[i]) else 0 }
         print a, whole, other, sum[i in R where b >= 0](other[int(sqrt(b))])""")
     assert tessel("run", program, way, "--trap-nan").stdout == tessel("run", program, "--interpret").stdout
+
+
+@pytest.mark.parametrize("reduction", ["sum[i in R, j in R where {} < 1e9](A)", "sum[i in R](sum[j in R](if {} < 1e9 then A[i, j] else 0))"])
+def test_only_the_nonzeros_of_a_vast_matrix_are_visited(tessel, reduction):
+    head = "param n = 10^7\nregion R = [0..n]\nvar A: sparse [R, R] f64\n[i in 0..50] A[i, i + 1] = 2\nprint "
+    assert tessel("run", tessel.write(head + reduction.format("sqrt(j - i)")), "-n2", "--trap-nan").stdout == "100\n"
+    assert "computes a NaN" in tessel("run", tessel.write(head + reduction.format("sqrt(i - j)")), "-n2", "--trap-nan", status=1).stderr

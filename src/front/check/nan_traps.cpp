@@ -26,6 +26,17 @@ bool has_floats(const Type& type) {
                              : type.is_float() || type.is_complex();
 }
 
+/// The first read such as `A[i, j]`, outside any inner reduction.
+const Expr* read_of_matrix(const Expr& value) {
+  const auto is_index = [](const Expr& subscript) { return subscript.op == Op::variable; };
+  if (value.op == Op::element && value.type.is_number() && value.operands.size() > 1 &&
+      std::ranges::all_of(value.operands, is_index))
+    return &value;
+  for (const Expr& operand : value.operands)
+    if (const Expr* found = read_of_matrix(operand)) return found;
+  return nullptr;
+}
+
 class Trapper {
  public:
   explicit Trapper(Context& context) : context_(context) {
@@ -42,7 +53,7 @@ class Trapper {
     return collect(context_, [&] {
       for (tree::Stmt& statement : block) {
         const bool is_users = !context_.program.sources[statement.span.file].library;
-        if (is_users) trap(statement);
+        if (is_users) for_any_size([&] { trap(statement); }, statement.span);
         if (auto* branch = std::get_if<tree::If>(&statement.node))
           for (tree::Block* inner : {&branch->then, &branch->otherwise})
             *inner = with_traps(std::move(*inner));
@@ -50,7 +61,12 @@ class Trapper {
           for (tree::Block* inner : {&loop->prelude, &loop->body})
             *inner = with_traps(std::move(*inner));
           if (is_users && loop->condition)
-            std::ranges::move(collect(context_, [&] { trap(*loop->condition, statement.span); }),
+            std::ranges::move(collect(context_,
+                                      [&] {
+                                        for_any_size(
+                                            [&] { trap(*loop->condition, statement.span); },
+                                            statement.span);
+                                      }),
                               std::back_inserter(loop->prelude));
         }
         context_.out->push_back(statement);
@@ -76,6 +92,36 @@ class Trapper {
         if (totals.contains(call->arrays[i])) inner.insert(function.array_parameters[i]);
       if (followed_.emplace(call->function, inner).second) note_totals(function.body, inner);
     });
+  }
+
+  /// Emits the tests. But no test can visit all of a vast matrix, so a reduction over one gets a
+  /// second version, which looks only at its nonzeros.
+  void for_any_size(const std::function<void()>& emit_tests, Span span) {
+    is_vast_.reset();
+    tree::Block everywhere = collect(context_, emit_tests);
+    if (!is_vast_) {
+      std::ranges::move(everywhere, std::back_inserter(*context_.out));
+      return;
+    }
+    const Temporarily skipping(skips_zeros_, true);
+    emit(context_, tree::If{*is_vast_, collect(context_, emit_tests), std::move(everywhere)}, span);
+  }
+
+  /// `test`, for the indices of a reduction that are looked at.
+  Test among_elements(const tree::Reduce& use, Test test) {
+    constexpr double kVast = 0x1p36;
+    const Expr* const element =
+        test && !use.inputs.empty() ? read_of_matrix(use.inputs[0]) : nullptr;
+    if (!element) return test;
+    if (skips_zeros_) return both(compare(Op::not_equal, *element, zero_of(element->type)), *test);
+    const Region region = region_of(context_, ArrayView{tree::ArrayId(element->id)});
+    Expr size = real(1);
+    for (int d = 0; d < std::ssize(element->operands); ++d)
+      size = {.op = Op::multiply,
+              .type = real(1).type,
+              .operands = {size, convert(context_, volume(axis(region.box, d)), real(1).type)}};
+    is_vast_ = either(is_vast_, compare(Op::less, real(kVast), size));
+    return test;
   }
 
   Expr holds_nan(const Expr& value) {
@@ -152,9 +198,10 @@ class Trapper {
       for (const auto* list : {&use.inputs, &use.keys})
         for (const Expr& part : *list) inner = either(inner, (this->*look)(part));
       if (look == &Trapper::loses_nan && !use.domain.mask.empty())
-        test = either(test, anywhere({use.domain.indices, use.domain.region},
-                                     loses_nan(use.domain.mask[0]), value.span));
-      test = either(test, anywhere(use.domain, inner, value.span));
+        test =
+            either(test, anywhere({use.domain.indices, use.domain.region},
+                                  among_elements(use, loses_nan(use.domain.mask[0])), value.span));
+      test = either(test, anywhere(use.domain, among_elements(use, inner), value.span));
     }
     return test;
   }
@@ -251,6 +298,8 @@ class Trapper {
   Context& context_;
   std::set<std::pair<tree::ArrayId, Span>> totals_;  // Of the stores to such arrays.
   std::set<std::pair<tree::FunctionId, std::set<tree::ArrayId>>> followed_;
+  Test is_vast_;
+  bool skips_zeros_ = false;
 };
 
 }  // namespace
