@@ -5,7 +5,11 @@
 #include <ucontext.h>
 
 #include <algorithm>
+#include <array>
+#include <cstdint>
 #include <exception>
+#include <mutex>
+#include <span>
 
 namespace tessel {
 namespace {
@@ -18,18 +22,72 @@ constexpr bool kMaySwitchStacks = true;
 
 constexpr std::size_t kStackBytes = std::size_t{1} << 30, kGuardBytes = 64 << 20;
 
-/// One call's variables may take several values of a gigabyte, before any check can run. So there
-/// is room for those too, unless address space is rationed.
-std::size_t roomy_stack_bytes() {
-  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA})
-    if (rlimit limit{}; getrlimit(resource, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY)
-      return kStackBytes;
-  return 16 * kStackBytes;
+bool is_address_space_rationed() {
+  return std::ranges::any_of(std::array{RLIMIT_AS, RLIMIT_DATA}, [](auto resource) {
+    rlimit limit{};
+    return getrlimit(resource, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY;
+  });
 }
 
-void* map_stack(std::size_t bytes) {
-  return mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
-              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+/// While one of these exists, `ulimit -s` lets stacks grow to kStackBytes, if its hard limit does.
+/// It is then put back, since programs that inherit it would give each of their threads as much.
+class RaisedStackLimit {
+ public:
+  RaisedStackLimit() {
+    const std::scoped_lock lock(mutex_);
+    if (count_++ == 0) getrlimit(RLIMIT_STACK, &original_);
+    const rlimit raised{std::clamp<rlim_t>(kStackBytes, original_.rlim_cur, original_.rlim_max),
+                        original_.rlim_max};
+    suffices_ = setrlimit(RLIMIT_STACK, &raised) == 0 && raised.rlim_cur >= kStackBytes;
+  }
+  RaisedStackLimit(const RaisedStackLimit&) = delete;
+  RaisedStackLimit& operator=(const RaisedStackLimit&) = delete;
+  ~RaisedStackLimit() {
+    const std::scoped_lock lock(mutex_);
+    if (--count_ == 0) setrlimit(RLIMIT_STACK, &original_);
+  }
+
+  bool suffices() const { return suffices_; }
+
+ private:
+  static inline std::mutex mutex_;
+  static inline int count_ = 0;
+  static inline rlimit original_{};
+  bool suffices_ = false;
+};
+
+/// The addresses that are a stack's to use. Empty if it could not be mapped.
+using Stack = std::span<char>;
+
+constexpr int kStackFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK;
+
+Stack map_whole_stack(std::size_t bytes) {
+  void* const low = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, kStackFlags, -1, 0);
+  if (low == MAP_FAILED) return {};
+  mprotect(low, kGuardBytes, PROT_NONE);
+  madvise(low, bytes, MADV_NOHUGEPAGE);
+  return {static_cast<char*>(low), bytes};
+}
+
+/// The kernel extends this one on demand, so only what is used counts against `ulimit -v`. Nothing
+/// reserves the room below it. So it lies between 32 and 40 TiB, which is terabytes from where
+/// Linux puts other mappings in any of its layouts.
+Stack map_growing_stack() {
+  constexpr std::uintptr_t kLowest = 32ULL << 40, kHighest = 40ULL << 40, kApart = 8 * kStackBytes;
+  constexpr std::size_t kFirstBytes = 8 << 20;
+  for (std::uintptr_t top = kHighest; top > kLowest; top -= kApart) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    char* const end = reinterpret_cast<char*>(top);
+    void* const low = mmap(end - kFirstBytes, kFirstBytes, PROT_READ | PROT_WRITE,
+                           kStackFlags | MAP_GROWSDOWN, -1, 0);
+    if (low == MAP_FAILED) break;
+    if (low == end - kFirstBytes) {
+      madvise(low, kFirstBytes, MADV_NOHUGEPAGE);
+      return {end - kStackBytes, kStackBytes};
+    }
+    munmap(low, kFirstBytes);  // Another thread has that place.
+  }
+  return {};
 }
 
 struct Call {
@@ -38,15 +96,6 @@ struct Call {
 };
 
 thread_local Call* starting = nullptr;
-
-/// Raises the limit on the main thread's stack. It can still grow only into the unmapped gap below
-/// it, which may be small.
-void let_main_stack_grow() {
-  rlimit limit{};
-  getrlimit(RLIMIT_STACK, &limit);
-  limit.rlim_cur = std::clamp<rlim_t>(kStackBytes, limit.rlim_cur, limit.rlim_max);
-  setrlimit(RLIMIT_STACK, &limit);
-}
 
 void enter() {
   Call& call = *starting;
@@ -57,32 +106,33 @@ void enter() {
   }
 }
 
-}  // namespace
-
-void on_large_stack(const std::function<void()>& work) {
-  if (!kMaySwitchStacks) {
-    let_main_stack_grow();
-    return work();
-  }
-  std::size_t bytes = roomy_stack_bytes();
-  void* stack = map_stack(bytes);
-  if (stack == MAP_FAILED) stack = map_stack(bytes = kStackBytes);
-  if (stack == MAP_FAILED) return work();  // Address space is limited; most programs need no more.
-  mprotect(stack, kGuardBytes, PROT_NONE);
-  madvise(stack, bytes, MADV_NOHUGEPAGE);
+void run_and_unmap(Stack stack, const std::function<void()>& work) {
+  if (stack.empty()) stack = map_whole_stack(kStackBytes);
+  if (stack.empty()) return work();  // Address space is limited; most programs need no more.
 
   Call call{work};
   ucontext_t caller, callee;
   getcontext(&callee);
-  callee.uc_stack = {.ss_sp = stack, .ss_size = bytes};
+  callee.uc_stack = {.ss_sp = stack.data(), .ss_size = stack.size()};
   callee.uc_link = &caller;
   makecontext(&callee, enter, 0);
   starting = &call;
   swapcontext(&caller, &callee);
   starting = nullptr;
 
-  munmap(stack, bytes);
+  munmap(stack.data(), stack.size());
   if (call.thrown) std::rethrow_exception(call.thrown);
+}
+
+}  // namespace
+
+void on_large_stack(const std::function<void()>& work) {
+  // One call's variables may take several values of a gigabyte, before any check can run.
+  if (kMaySwitchStacks && !is_address_space_rationed())
+    return run_and_unmap(map_whole_stack(16 * kStackBytes), work);
+  const RaisedStackLimit limit;
+  if (!kMaySwitchStacks) return work();  // The main thread's grows into whatever gap is below it.
+  run_and_unmap(limit.suffices() ? map_growing_stack() : Stack(), work);
 }
 
 }  // namespace tessel

@@ -233,10 +233,13 @@ class PrivateLoopLowering {
     return std::ranges::any_of(loop_.operands, &Rows::writes);
   }
 
-  /// A formula of the indices that no trip changes, such as an oscillator's frequency, is stored
-  /// before the loop.
+  /// A costly formula of the indices that no trip changes, such as an oscillator's frequency, is
+  /// stored before the loop. Each takes a whole array, so they never outnumber the loop's own.
   void tabulate_formulas(Expr& expr) {
-    if (!uses(expr, program_.indices)) return;
+    const auto is_costly = [](const Expr& part) {
+      return part.op == Op::divide || part.op == Op::builtin || part.op == Op::call;
+    };
+    if (!uses(expr, program_.indices) || !contains(expr, is_costly)) return;
     if (!expr.type.is_float() || names_array(expr) || uses(expr, changing_)) {
       for (Expr& operand : expr.operands) tabulate_formulas(operand);
       return;
@@ -245,6 +248,7 @@ class PrivateLoopLowering {
     auto known =
         std::ranges::find_if(tabulated_, [&](const auto& made) { return same(made.first, expr); });
     if (known == tabulated_.end()) {
+      if (2 * tabulated_.size() >= loop_.operands.size()) return;
       known = tabulated_.emplace(known, expr,
                                  builder_.materialise("what no trip changes", space, expr));
       Rows& rows = loop_.operands.emplace_back(Rows{known->second});
