@@ -10,6 +10,15 @@ struct Record {
   std::int64_t start, count;
 };
 
+struct Run {
+  std::uint32_t skipped_bytes, bytes;  // No value takes more than a gigabyte.
+};
+
+std::span<const std::byte> take_from(std::span<const std::byte>& rest, std::size_t bytes) {
+  TESSEL_CHECK(bytes <= rest.size(), "a member's changes end too soon");
+  return std::exchange(rest, rest.subspan(bytes)).first(bytes);
+}
+
 void add_record(std::string& changes, const Record& record) {
   changes.append(reinterpret_cast<const char*>(&record), sizeof record);
 }
@@ -34,10 +43,7 @@ class TileChanges {
   }
 
  private:
-  std::span<const std::byte> take(std::size_t bytes) {
-    TESSEL_CHECK(bytes <= rest_.size(), "a member's changes end too soon");
-    return std::exchange(rest_, rest_.subspan(bytes)).first(bytes);
-  }
+  std::span<const std::byte> take(std::size_t bytes) { return take_from(rest_, bytes); }
 
   void store(const Record& record) {
     const Terms::Array& array = terms_.arrays[record.array];
@@ -73,6 +79,37 @@ class TileChanges {
 };
 
 }  // namespace
+
+void add_total(std::string& totals, const std::byte* value, const Bytes& identity) {
+  const auto end_of_words = [&](std::size_t at, bool are_changed) {
+    while (at < identity.size()) {
+      const std::size_t end = std::min(at + sizeof(Run), identity.size());
+      if (std::equal(value + at, value + end, identity.data() + at) == are_changed) break;
+      at = end;
+    }
+    return at;
+  };
+  for (std::size_t at = 0; at < identity.size();) {
+    const std::size_t start = end_of_words(at, /*are_changed=*/false);
+    const std::size_t end = end_of_words(start, /*are_changed=*/true);
+    const Run run{std::uint32_t(start - at), std::uint32_t(end - start)};
+    totals.append(reinterpret_cast<const char*>(&run), sizeof run);
+    totals.append(reinterpret_cast<const char*>(value + start), run.bytes);
+    at = end;
+  }
+}
+
+Bytes take_total(std::span<const std::byte>& totals, const Bytes& identity) {
+  Bytes value = identity;
+  for (std::size_t at = 0; at < value.size();) {
+    const auto run = from_bytes<Run>(take_from(totals, sizeof(Run)).data());
+    at += run.skipped_bytes;
+    TESSEL_CHECK(at + run.bytes <= value.size(), "a member's total is too long");
+    std::ranges::copy(take_from(totals, run.bytes), value.data() + at);
+    at += run.bytes;
+  }
+  return value;
+}
 
 void add_dense_change(std::string& changes, std::size_t array, std::int64_t offset,
                       std::int64_t count, std::string_view elements) {

@@ -13,6 +13,12 @@ void add_dense_change(std::string& changes, std::size_t array, std::int64_t offs
 void add_sparse_change(std::string& changes, std::size_t array, std::int64_t turn,
                        std::span<const std::int64_t> positions, std::string_view values);
 
+/// Appends a member's value of a total, without the words in which it is still `identity`. Each run
+/// is the count of bytes left out, the count of bytes that follow, and those bytes.
+void add_total(std::string& totals, const std::byte* value, const Bytes& identity);
+/// Takes such a value from the front of `totals`, with every bit as it was.
+Bytes take_total(std::span<const std::byte>& totals, const Bytes& identity);
+
 /// Every worker calls this for each batch, with its own tiles' parcels.
 void apply_changes(Worker& worker, const Terms& terms, const Contribution& contribution);
 
