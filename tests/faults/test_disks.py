@@ -157,11 +157,14 @@ def test_all_that_a_cleaner_took_is_back_before_the_next_save(integer_job, files
         time.sleep(1)  # A save that is under way would itself write the records anew.
         return record == record_at_rest() and record
 
-    before = wait_until(lasting_record, "the disks to be at rest")
-    with job.standing_still():
-        clean(job, files)
-    after = wait_until(record_at_rest, "the records to be written anew", 15)
-    assert after == before | {"iteration": after["iteration"]} and after["iteration"] <= 120
+    while True:  # A slow save may stand in for the repair, so every later one is cleaned too.
+        before = wait_until(lasting_record, "the disks to be at rest")
+        with job.standing_still():
+            clean(job, files)
+        after = wait_until(record_at_rest, "the records to be written anew", 15)
+        assert after == before | {"iteration": after["iteration"]} and before["iteration"] <= after["iteration"] <= 120
+        if after == before:
+            break
     job.assert_two_copies()
     job.kill_everything()
     job.restart()

@@ -199,7 +199,8 @@ def stays_finished(world):
         started_anew = any(event["time"] > end for event in world.events("started"))
         if started_anew and any(_may_have_missed(world, command, end) for command in world.commands):
             continue
-        if any(one["time"] > end and one["iteration"] == world.program.iterations for one in world.events("tuned")):
+        next_end = min((one["time"] for one in world.events("finished") if one["time"] > end), default=float("inf"))
+        if any(end < one["time"] <= next_end and one["iteration"] == world.program.iterations for one in world.events("tuned")):
             continue
         again = [one.began for one in world.commands if one.began > end and "to run it afresh" not in one.running.stderr]
         if late := [(time, what) for time, what in signs if end < time < min(again, default=float("inf"))]:

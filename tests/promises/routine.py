@@ -2,7 +2,7 @@
 
 drained    One node after another gets SIGTERM. It must leave, and no failure may be reported.
 preempted  Every node gets SIGTERM, and SIGKILL 30 s later. The job must resume from its archive, on other disks.
-cleaned    Files vanish from any number of disks. When the copies are back, one machine fails, or all do.
+cleaned    Files vanish from any number of disks. One machine fails at once, or all do when the copies are back.
 meddled    Others add to an input's file, and replace an input that the job has done with. A changed value is refused.
 sick       One machine's workers always crash.
 published  The submitter dies again and again as it gives outputs their names, up to the last.
@@ -112,11 +112,14 @@ class Routine(Weather):
             working = {one["name"] for one in world.status()["machines"] if one["workers"]}
             holders = [machine for machine in victims if machine.name in working and holds(machine)]
             self.faults.clean(victims)
-            self._await(lambda: all(map(holds, holders)) or world.ended_unattended(), "the copies to be written anew")
+            if loses_one := random.random() < 0.5:
+                self._linger(0.1)
+            else:
+                self._await(lambda: all(map(holds, holders)) or world.ended_unattended(), "the copies to be written anew")
             if self._is_over() or world.ended_unattended():
                 world.setup.again = False  # Its checkpoint is gone, so it would rightly run from the start.
                 return self._dial_all("stand", 0)
-            if random.random() < 0.5:
+            if loses_one:
                 cure = self._lose_one()
                 self._dial_all("stand", 0)
                 self._get_past(cure)
@@ -126,7 +129,8 @@ class Routine(Weather):
             self._dial_all("stand", 0)
             cure()
             self._await_fresh_save("the job to resume from the new copies")
-            world.excused.append((began, time.time()))
+            resumptions = [event["time"] for event in world.events("resumed") if event["time"] > began]
+            world.excused.append((began, min(resumptions, default=time.time())))
 
     def _open_survey(self):
         """For writing, once no reader has it locked."""

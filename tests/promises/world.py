@@ -4,7 +4,6 @@ all that can be seen from outside."""
 import hashlib
 import json
 import os
-import signal
 import time
 from contextlib import suppress
 from dataclasses import dataclass
@@ -220,7 +219,6 @@ class World:
         if node := machine.node:
             status = node.process.poll()
             self.note("node", f"{machine.name} had status {status}: {node.stderr[-2000:]}")
-            was_leaving = status == -signal.SIGTERM and "the job was stopped" in node.stderr
-            if status not in (None, 0, 75, -9, self.program.status) and not was_leaving:
+            if status not in (None, 0, 75, -9, self.program.status):
                 self.find("exit status", f"the node {machine.name} ended with {status}: {node.stderr[-300:]}")
             machine.kill()

@@ -149,9 +149,11 @@ TEST(Pacer, ButSkipsTheStepsThatCostMoreThanTheySave) {
   job.saves(3);
   job.fail();
   EXPECT_GE(job.gate.next_save - job.gate.saved, kShortestInterval);
+  EXPECT_LE(job.gate.limit - job.gate.saved, 50);
   job.fail();  // Before it has saved anything new.
   const std::int64_t from = job.gate.saved;
-  EXPECT_THAT(job.saves(1), ElementsAre(from + 1));
+  // No doubling follows: the next interval is half of the time that has passed since the failures.
+  EXPECT_THAT(job.saves(2), ElementsAre(from + 1, from + 17));
 }
 
 TEST(Pacer, FrequentFailuresShortenTheIntervalUntilTheyCease) {
