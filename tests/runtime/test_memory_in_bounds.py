@@ -7,8 +7,9 @@ from support import SANITIZED, events_in
 pytestmark = pytest.mark.skipif(SANITIZED, reason="a sanitizer has its own use for memory")
 
 
-@pytest.mark.parametrize("limit", ["--as", "--data"])
-def test_stacks_leave_a_limited_address_space_to_the_arrays(tessel, limit):
+@pytest.mark.parametrize("limits", ["--as", "--data", pytest.param("--stack=8388608 --as", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/threads_use_up_a_limit_on_address_space.md"))])
+def test_stacks_leave_a_limited_address_space_to_the_arrays(tessel, limits):
     program = tessel.write("""
         print sum[i in 0..10_000_000](i % 2)
         region R = [0..150_000_000]
@@ -16,7 +17,7 @@ def test_stacks_leave_a_limited_address_space_to_the_arrays(tessel, limit):
         [i in R] a = i % 2
         a[4] = 1
         print sum(a)""")
-    done = tessel("run", program, "-n", 1, "--threads", 8, prefix=["prlimit", f"{limit}=6000000000"])
+    done = tessel("run", program, "-n", 1, "--threads", 8, prefix=["prlimit", *f"{limits}=6000000000".split()])
     assert done.stdout == "5000000\n75000001\n"
 
 

@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <thread>
 
@@ -55,6 +57,27 @@ TEST(Blockage, CountsAProcessThatNeverWakesButNotOneThatPolls) {
     ::kill(pid, SIGKILL);
     ::waitpid(pid, nullptr, 0);
   }
+}
+
+// Fails: journal/bugs/spinning_worker_is_never_replaced.md. tests/faults/test_spinning.py runs it.
+TEST(Blockage, DISABLED_CountsAProcessThatOnlyYields) {
+  void* const shared =
+      ::mmap(nullptr, sizeof(long), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  const std::atomic_ref turns(*static_cast<long*>(shared));
+  const int spinning[] = {::fork()};
+  ASSERT_GE(spinning[0], 0);
+  for (; spinning[0] == 0; ++turns) ::sched_yield();
+  Blockage blockage;
+  int looks = 0;
+  for (int more = 0; more < 10; ++more) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));  // Time is charged by ticks.
+    for (const long seen = turns; turns < seen + 100;) std::this_thread::yield();
+    looks = blockage.look_for_idlers(spinning);
+  }
+  ::kill(spinning[0], SIGKILL);
+  ::waitpid(spinning[0], nullptr, 0);
+  ::munmap(shared, sizeof(long));
+  EXPECT_EQ(looks, 9);
 }
 
 }  // namespace
