@@ -259,30 +259,4 @@ std::uint64_t hash_sources(const Location& location) {
   return hash_text(encoding::encode(source_datasets_of(creation)));
 }
 
-std::vector<std::string> list_aliases(const Location& location, std::vector<std::string> names) {
-  const Hdf5Id file = open_file(location.path);
-  const auto place_of = [&](const std::string& name) -> std::optional<std::pair<long, haddr_t>> {
-    Sandbox::note_progress();
-    const std::optional<Hdf5Id> dataset = find_dataset(file, name);
-    if (!dataset) return std::nullopt;
-    H5O_info_t object;
-    hdf5_check(hdf5().H5Oget_info2(*dataset, &object, H5O_INFO_BASIC), "a sound dataset");
-    return std::pair(object.fileno, object.addr);
-  };
-  // As in hdf5_placing.cpp: a write by a link leaves the dataset to its other names.
-  const auto is_only_name = [&](const std::string& name) {
-    H5L_info_t link;
-    H5O_info_t object;
-    return hdf5().H5Lget_info(file, name.c_str(), &link, H5P_DEFAULT) >= 0 &&
-           link.type == H5L_TYPE_HARD &&
-           hdf5().H5Oget_info2(*find_dataset(file, name), &object, H5O_INFO_BASIC) >= 0 &&
-           object.rc == 1;
-  };
-  const auto place = place_of(location.dataset);
-  std::erase_if(names, [&](const std::string& name) {
-    return !place || place_of(name) != place || (name != location.dataset && !is_only_name(name));
-  });
-  return names;
-}
-
 }  // namespace tessel::files

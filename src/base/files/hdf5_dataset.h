@@ -36,10 +36,9 @@ class Hdf5Dataset {
   bool unpacks_ = false;
 };
 
-/// As `place_of_dataset`, `pieces_named_in`, `hash_of_sources` and `aliases_among` in hdf5.h.
+/// As `place_of_dataset`, `pieces_named_in` and `hash_of_sources` in hdf5.h.
 DatasetPlace list_links(const Location& location);
 std::vector<std::string> list_sources(const std::vector<std::string>& files);
 std::uint64_t hash_sources(const Location& location);
-std::vector<std::string> list_aliases(const Location& location, std::vector<std::string> names);
 
 }  // namespace tessel::files

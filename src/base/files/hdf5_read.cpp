@@ -13,19 +13,10 @@
 namespace tessel::files {
 namespace {
 
-/// As pread, it stops at the file's end.
-std::string read_for_library(const std::shared_ptr<Loan>& loan, std::string_view question) {
-  const std::optional<Runs> run = encoding::decode<Runs>(question);
-  if (!loan || !run || run->offset < 0 || run->offset >= loan->size() || run->bytes < 0) return {};
-  std::string bytes(std::min(run->bytes, loan->size() - run->offset), '\0');
-  loan->read_at(run->offset, std::as_writable_bytes(std::span(bytes)));
-  return bytes;
-}
-
 class Hdf5Source : public BufferedSource {
  public:
   Hdf5Source(const Location& location, bool unpack, bool as_written = false)
-      : library_(std::bind_front(read_for_library, location.loan)), unpacks_(unpack) {
+      : library_(std::bind_front(read_borrowed, location.loan)), unpacks_(unpack) {
     OpenDataset request{location, unpack, as_written};
     if (location.loan) request.borrowed_bytes = location.loan->size();
     auto header = library_.ask_for<DatasetHeader>(request);
@@ -119,7 +110,7 @@ std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wan
 MatlabVariable matlab_variable_at(const Location& location) {
   FindMatlabVariable request{{location}};
   if (location.loan) request.where.borrowed_bytes = location.loan->size();
-  return Hdf5Process(std::bind_front(read_for_library, location.loan))
+  return Hdf5Process(std::bind_front(read_borrowed, location.loan))
       .ask_for<MatlabVariable>(request);
 }
 

@@ -84,6 +84,7 @@ HeaderPlace place_at(std::string_view word) {
 SegyChoices::SegyChoices(const std::string& text) {
   std::istringstream words(text);
   for (std::string word; std::getline(words, word, ',');) {
+    if (word.starts_with("dt=")) continue;  // It is for writing, and the same path reads back.
     if (word.starts_with("iline=") || word.starts_with("xline="))
       lines[word[0] == 'x'] = place_at(word.substr(6));
     else if (word.find('=') != word.npos || !std::exchange(trace_field, word).empty())

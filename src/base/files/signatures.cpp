@@ -107,10 +107,4 @@ Format format_of_input(const Location& location) {
   return format_of(location);
 }
 
-void expect_no_netcdf_3(const Location& output) {
-  if (format_of(output) == Format::hdf5 && format_by_contents(output) == Format::netcdf_3)
-    throw UserError("cannot write " + output.path +
-                    ": it is NetCDF-3. Write to another file, or convert it with `nccopy -k nc4`");
-}
-
 }  // namespace tessel::files

@@ -9,7 +9,4 @@ namespace tessel::files {
 /// on different machines may get different answers. Throws a UserError if nothing tells.
 Format format_of_input(const Location& location);
 
-/// Throws a UserError if an HDF5 output would have to be added to such a file.
-void expect_no_netcdf_3(const Location& output);
-
 }  // namespace tessel::files
