@@ -8,6 +8,8 @@
 
 **Fix.** A node that first notes its job's directory marks the stores beside it that name the same path. A path never names such a store; its job's name does.
 
+**What failed.** The mark first lay inside the other job's store, which an older test rightly forbids. It lies beside it.
+
 **Cost.** A new job's node reads one note in each store of its scratch.
 
 **Test.** `tests/launch/test_clean.py`.

@@ -52,3 +52,35 @@ def test_copies_of_two_scratch_disks_are_read_where_they_now_lie(tessel):
     expected = export(tessel, "c")
     (tessel.directory / "there").rename(tessel.directory / "here")
     np.testing.assert_equal(export(tessel, "c", "--scratch", "here/a", "--scratch", "here/b"), expected)
+
+
+def test_a_moved_project_keeps_its_archive_and_its_inputs(tessel):
+    project = tessel.directory / "project"
+    (project / "models7").mkdir(parents=True)
+    np.save(project / "models7/u.npy", np.arange(100))
+    (project / "p.tsl").write_text("""var u: [0..100] int
+        read u from "models{7 + sum(u)}/u.npy"
+        iterate k in 0..10^12 { u += 1 }
+        output u""")
+    run = tessel.start("run", "p.tsl", *SIMULATED, "-n", 2, "--job", "job", "--archive", "job/archive", "--events", "events",
+                       "--scratch", tessel.directory / "disks", prefix=["env", "-C", "project"])
+    run.wait_for_event(project / "events", "saved", lambda event: event["iteration"] > 0)
+    tessel("stop", "project/job")
+    run.wait(75)
+    tessel.kill_all()
+    shutil.rmtree(tessel.directory / "disks")
+    project.rename(tessel.directory / "moved")
+    assert "folder of its own" in tessel("export", "moved/job", "--output", "moved/models7", status=1).stderr
+    iteration, values = export(tessel, "u", job="moved/job")
+    assert np.array_equal(values["u"], np.arange(100) + iteration)
+
+
+@pytest.mark.parametrize("use", ['input truth: [0..100] int from "reference/u.npy"', 'read u from "{folder}/u.npy"',
+                                 'write u to "../reference/u.npy"'])
+def test_nor_does_it_write_where_the_job_has_yet_to_go(held, use):
+    held.write(f'param folder = "reference"\nvar u: [0..100] int\niterate k in 0..300 {{ u += 1 + held(k) }}\nprint sum(u)\n{use}\noutput u')
+    (held.directory / "reference").mkdir()
+    np.save(held.directory / "reference/u.npy", np.arange(100))
+    held.submit(*SIMULATED)
+    held.run_to(60)
+    assert "folder of its own" in held.tessel("export", "job", "--output", "reference", status=1).stderr

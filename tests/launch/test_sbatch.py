@@ -127,3 +127,17 @@ def test_dots_in_the_names_of_nodes_do_not_hide_their_switches(tessel):
         for n in 0 1 2 3; do SLURMD_NODENAME=n$n.ib SLURM_TOPOLOGY_ADDR=core.leaf$((n / 3)).n$n.ib "$@" & done; wait""", "bin/srun")
     program = tessel.write("var u: [0..100] int\niterate k in 0..60 { u += k }\nprint sum(u)")
     assert "core.leaf0" in tessel("run", program, "--job", "job", "--simulated", "--interface", "lo", env=slurm).stderr
+
+
+def test_a_new_submission_sets_a_tunable_back_even_if_it_was_requeued_before_it_could(held):
+    held.write(HELD)
+    slurm, options = two_nodes(held.tessel), ["--simulated", "--scratch", "scratch", "--allow-memory-scratch"]
+    held.submit(*options, "--set", "step=1", env=slurm)
+    held.run_to(60)
+    ask(held, *options, "--set", "step=2")
+    held.run_to(180)
+    held.kill_everything()
+    held.allow()
+    result = held.submit(*options, "--set", "step=1", env=slurm | {"SLURM_JOB_ID": "8", "SLURM_RESTART_COUNT": "1"}).wait()
+    assert "changing to `step` = 1" in result.stderr and "keeps its later value" not in result.stderr
+    expect_history(held, result.stdout)

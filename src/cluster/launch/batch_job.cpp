@@ -48,14 +48,16 @@ bool join_batch_job(Request& request) {
 void keep_changes_if_requeued(Request& request) {
   const char* const requeues = std::getenv("SLURM_RESTART_COUNT");
   if (request.tuned.empty() || !requeues || requeues == std::string_view("0")) return;
-  const std::optional<Json> job = job_with_checkpoints(request);
-  if (!job) return;
+  if (!std::getenv("SLURM_JOB_ID") || request.job_directory.empty() ||
+      !Ledger::is_in(request.job_directory))
+    return;
+  const Ledger ledger = Ledger::find(request.job_directory);
+  const std::optional<Json> job = ledger.description();
+  const std::optional<OwnFolder> notes = ledger.folder()->find_folder(kBatchValues);
+  if (!job || !notes) return;
   const auto first = job->at("parameters").get<Values>();
-  const job::Changes changes = changes_in(Ledger::find(request.job_directory));
-  std::set<Values::value_type> had(first.begin(), first.end());
-  for (const job::Change& change : changes) had.insert(change.values.begin(), change.values.end());
-  for (const auto& value : new_values(request.tuned, first, changes)) {
-    if (!had.contains(value)) continue;
+  for (const auto& value : new_values(request.tuned, first, changes_in(ledger))) {
+    if (!notes->has(name_of_note(value))) continue;
     request.tuned.erase(value.first);
     Display(request).say(fmt::format(
         "the job was requeued, so `{}` keeps its later value, and does not go back to {}",

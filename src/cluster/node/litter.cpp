@@ -14,8 +14,12 @@ namespace {
 namespace fs = std::filesystem;
 using Job = FoundStore::Job;
 
-constexpr char kDirectoryNote[] = "job", kFinishedNote[] = "finished",
-               kReusedNote[] = "path-reused";
+constexpr char kDirectoryNote[] = "job", kFinishedNote[] = "finished";
+
+/// It lies beside the store, since a node writes in no other job's.
+fs::path note_of_reuse(const fs::path& store) {
+  return store.parent_path() / (".path-reused." + store.filename().string());
+}
 
 bool has_name_of_store(const fs::path& path) {
   static const std::regex kName("job-[0-9a-f]{16}");
@@ -40,7 +44,8 @@ FoundStore examine(const OwnFolder& store) {
     found.job = Job::finished;
   else if (is_directory_of(found.job_directory, found.path))
     found.job = Job::exists;
-  found.is_path_reused = store.read(kReusedNote) == found.job_directory.string();
+  const auto reuse = open_own_file(note_of_reuse(found.path), O_RDONLY, 0);
+  found.is_path_reused = reuse && reuse->read_to_end() == found.job_directory.string();
   for (const std::string& name : store.names()) {
     if (const auto status = status_if_present(store.path(name), LastLink::kept))
       found.bytes += status->st_size;
@@ -61,7 +66,7 @@ std::optional<FoundStore> visit(const fs::path& path) try {
 void note_if_reused(const fs::path& path, const fs::path& directory) try {
   const std::optional<OwnFolder> store = OwnFolder::find(path);
   if (store && store->read(kDirectoryNote) == directory.string())
-    store->replace(kReusedNote, directory.string(), Durability::cached);
+    write_file_atomically(note_of_reuse(path), directory.string(), Durability::cached, 0600);
 } catch (const std::runtime_error&) {
   // It is another user's.
 }
@@ -100,6 +105,7 @@ bool remove_store(const FoundStore& store) {
   std::error_code error;
   fs::remove_all(store.path, error);
   if (error) throw WorldError("cannot remove " + store.path.string() + ": " + error.message());
+  fs::remove(note_of_reuse(store.path), error);
   return true;
 }
 

@@ -35,29 +35,6 @@ Json description_of(const launch::Ledger& ledger) {
   return *job;
 }
 
-/// A variable may have the name of an input or an output.
-void require_own_directory(const launch::Ledger& ledger, const Json& job, const fs::path& output) {
-  std::set<fs::path> taken{job.value("input", ""), job.value("output", "")};
-  for (const auto& [name, path] : job.at("bindings").get<Assignments>())
-    taken.insert(fs::path(files::locate(path).path).parent_path());
-  std::error_code ignored;
-  for (const auto& [name, input] : ledger.inputs().read()) {
-    if (input.kind == job::Input::Kind::listing) continue;
-    for (const fs::path& path : {fs::path(input.path), fs::weakly_canonical(input.path, ignored)})
-      taken.insert(path.parent_path());
-  }
-  for (const std::string& place : node::OutputPlaces(ledger.folder()).all({})) taken.insert(place);
-  const job::Summary summary = ledger.summary().value_or(job::Summary{});
-  for (const std::string& path : summary.outputs) taken.insert(fs::path(path).parent_path());
-  const fs::path resolved = fs::weakly_canonical(output, ignored);
-  for (const fs::path& folder : taken)
-    if (folder == output || fs::equivalent(folder, resolved, ignored))
-      throw UserError(
-          fmt::format("the job has inputs or outputs in {}, which an export could replace; give "
-                      "--output a folder of its own",
-                      output.string()));
-}
-
 tree::Program kept_program(const launch::Ledger& ledger, const Json& job) {
   const std::vector<SourceFile> sources = ledger.kept_sources(job);
   auto settings = job.at("parameters").get<Assignments>();
@@ -65,6 +42,68 @@ tree::Program kept_program(const launch::Ledger& ledger, const Json& job) {
   return check::check_kept_program(
       sources, settings,
       job.at("flush_subnormals").get<bool>() ? Subnormals::flushed : Subnormals::kept);
+}
+
+/// Where the job has read or written, as it knew those folders then.
+std::set<fs::path> folders_used(const launch::Ledger& ledger) {
+  std::set<fs::path> folders;
+  std::error_code ignored;
+  for (const auto& [name, input] : ledger.inputs().read()) {
+    if (input.kind == job::Input::Kind::listing) continue;
+    for (const fs::path& path : {fs::path(input.path), fs::weakly_canonical(input.path, ignored)})
+      folders.insert(path.parent_path());
+  }
+  for (const std::string& place : node::OutputPlaces(ledger.folder()).all({}))
+    folders.insert(place);
+  const job::Summary summary = ledger.summary().value_or(job::Summary{});
+  for (const std::string& path : summary.outputs) folders.insert(fs::path(path).parent_path());
+  return folders;
+}
+
+/// Where it may yet do so, as far as its command and its text tell.
+std::set<fs::path> folders_named(const launch::Ledger& ledger, const Json& stored,
+                                 const Json& job) {
+  const job::Job terms{.parameters = job.at("parameters"),
+                       .input_directory = job.at("input"),
+                       .output_directory = job.at("output"),
+                       .bindings = job.at("bindings")};
+  std::set<fs::path> folders{terms.input_directory, terms.output_directory};
+  for (const auto& [name, path] : terms.bindings)
+    folders.insert(fs::path(files::locate(path).path).parent_path());
+  try {
+    const tree::Program program = kept_program(ledger, stored);
+    std::error_code ignored;
+    for (const std::string& path : known_input_paths(program, terms)) {
+      if (fs::is_directory(path, ignored))
+        folders.insert(path);
+      else
+        folders.insert(
+            {fs::path(path).parent_path(), fs::weakly_canonical(path, ignored).parent_path()});
+    }
+    for (const std::string& place :
+         known_output_places(program, terms.output_directory, terms.bindings))
+      folders.insert(place);
+  } catch (const UserError&) {
+    // Another build's program may not pass this one's checker, and can be exported all the same.
+  }
+  return folders;
+}
+
+/// A variable may have the name of an input or an output.
+void require_own_directory(const launch::Ledger& ledger, const Json& stored, const Json& job,
+                           const fs::path& output) {
+  std::set<fs::path> taken = folders_named(ledger, stored, job);
+  for (const fs::path& folder : folders_used(ledger))
+    taken.insert({folder, fs::path(launch::as_moved_to(ledger.directory(), stored, folder))});
+  std::error_code ignored;
+  const fs::path resolved = fs::weakly_canonical(output, ignored);
+  for (const fs::path& folder : taken)
+    if (fs::weakly_canonical(folder, ignored) / "" == resolved / "" ||
+        fs::equivalent(folder, resolved, ignored))
+      throw UserError(
+          fmt::format("the job has inputs or outputs in {}, which an export could replace; give "
+                      "--output a folder of its own",
+                      output.string()));
 }
 
 compiler::Exporter compile_as_the_job_did(const tree::Program& program, const Json& job) {
@@ -96,11 +135,15 @@ launch::CopySearch search_for(const ExportOptions& options, const Json& job) {
       .scratch = {fs::path(options.directory) / "scratch", default_scratch_path()},
       .accepts_older = options.accept_older};
   if (options.is_for_report) search.most_bytes = 1'000'000'000;
-  for (const auto& list : {options.scratch, job.at("scratch").get<std::vector<std::string>>()})
-    for (const std::string& path : list) search.scratch.emplace_back(full_path(path));
+  const auto moved = [&](const std::string& path) {
+    return path.empty() ? path : launch::as_moved_to(full_path(options.directory), job, path);
+  };
+  for (const std::string& path : options.scratch) search.scratch.emplace_back(full_path(path));
+  for (const std::string& path : job.at("scratch").get<std::vector<std::string>>())
+    search.scratch.emplace_back(full_path(moved(path)));
   for (fs::path& path : search.scratch)
     if (path.filename().string().find("%n") != std::string::npos) path = path.parent_path();
-  for (const std::string& archive : {options.archive, job.value("archive", "")})
+  for (const std::string& archive : {options.archive, moved(job.value("archive", ""))})
     if (!archive.empty()) search.archives.emplace_back(full_path(archive));
   return search;
 }
@@ -121,11 +164,11 @@ launch::Outcome export_variables(const ExportOptions& options) {
   }
   if (!what.only_lists) {
     require_directory("--output", options.output);
-    require_own_directory(ledger, job, full_path(options.output));
+    require_own_directory(ledger, stored, job, full_path(options.output));
   }
 
   allow_many_descriptors();
-  const launch::CopySearch search = search_for(options, job);
+  const launch::CopySearch search = search_for(options, stored);
   const launch::SavedCopies saved = launch::read_last_save(ledger, search);
   const bool is_own = stored.at("version") == version();
   compiler::Exporter exporter = is_own
