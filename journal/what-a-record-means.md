@@ -31,4 +31,11 @@ Instead a miss can no longer reach the top level. Every parameter and generic th
 
 ## The tests
 `tests/random/same_meaning.py` compares each program with a plain spelling, in which records are separate arrays and defaults are passed by hand. Other spellings name a part with `let`, or add a global for every local name.
-Release 0.2.0 fails each of its batches of 50 seeds.
+
+| From seed 200000 | Seeds of each kind | Spellings that differ: records | Signatures |
+|---|--:|--:|--:|
+| 0.2.0 | 500 | 709 | 300 |
+| Now | 10,000 | 0 | 0 |
+
+Now 16% of the spellings with records are refused, since the generator writes ambiguous ones on purpose. An earlier campaign showed 15 differences that were the generator's own mistake:
+it showed a tuple with reordered names by position.

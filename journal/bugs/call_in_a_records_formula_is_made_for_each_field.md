@@ -6,8 +6,8 @@
 
 **Fix.** A pass hands them on to the one around it.
 
-**Cost.** None.
+**Cost.** Newly refused: a default that changes something, in a call that is made for each field's elements.
 
-**Test.** `tests/language/test_records.py`: `call_is_made_once`.
+**Test.** `tests/language/test_records.py`: `call_is_made_once`, `default_for_each_field`.
 
 **Found by** reading the code while fixing the bugs around it.

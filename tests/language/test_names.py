@@ -24,6 +24,7 @@ CASES = {
         "region Z = [0..2]\ny[1] = 5\nfn f(p: [Z] f64, w: [Line, Z] f64 = 1 * p) = w[0, 1]\nprint f(y)",
         "5",
     ),
+    "record_named_as_a_generic": ("record T { a: f64 }\nfn f<R, T>(v: [R] T) = sum(v)\nprint f((x, y))", "2"),
     "later_value": ("let f = fn(a: f64) = int(a * pi)\nlet pi = 7\nprint f(1)", "3"),
     "later_function": ("let f = fn(a: f64) = abs(a)\nlet abs = fn(a: f64) = 7\nprint f(-1)", "1"),
 }

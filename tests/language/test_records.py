@@ -41,6 +41,11 @@ MEANINGS = {
         "fn up_to<R>(x: [R] f64, i: int) -> f64 = sum[j in R where j <= i](x[j])\n" + generic("[i in R] y = up_to(x, i)"),
         "[100 300]",
     ),
+    "smoother_in_a_closure": (
+        generic("fn up_to(k: int) = sum[j in R where j <= k](x[j]); [i in R] y = up_to(i)"),
+        "[100 300]",
+    ),
+    "numbers_for_two_lengths": ("var a: [0..3] f64 = 1\n(ramp, a) *= (2, 3)\nprint ramp, a", "[2 4] [3 3 3]"),
     "reduction_of_all_fields": (generic("[i in R] y = i + sum[j in R](x[j])"), "[303 304]"),
     "size_of_one_field": (generic("let all = size(R); [R] y = 10 * all + size(region_of(x))"), "[42 42]"),
     "mask_before_call": (generic("var g = x; [R where g > 0] y = negate(g)"), "[1 1]"),
@@ -90,6 +95,8 @@ REFUSALS = {
     "one_named_sum_or_two": (generic("let both = (x, x * x); print sum(both)"), "reduce each part by itself"),
     "profiles_in_one_array": ("record Pair { a, b: f64 }\nlet (p, q) = Pair(ramp, depth)" + ADD, "give it subscripts"),
     "profile_without_a_name": ("var a: [0..n] f64\nlet (p, q) = (ramp, a)" + ADD, "give it subscripts"),
+    "default_for_each_field": ("fn f(a: f64, b: f64 = negate(ramp)) = a + b\nprint f(m)", "give that argument"),
+    "element_of_one_field": (generic("fn below(v: T) = count(x < v); [R] y = below(x)"), "pass the index too"),
     "sparse_inout": ("fn f(inout w: sparse [X] f64) { w *= inf }\nf(ramp)", "exactly its type"),
 }
 

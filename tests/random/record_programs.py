@@ -53,7 +53,7 @@ class Generator:
         self.has_names = rng.random() < 0.6
         self.fields = ["vp", "vs", "rho"][:count] if self.has_names else [str(k) for k in range(count)]
         self.parts = []  # Those that `let` could name.
-        self.may_call = True
+        self.may_call = self.may_reorder = True
 
     def note(self, text, plain):
         self.parts.append(text)
@@ -81,7 +81,7 @@ class Generator:
     def weights(self):
         values = [str(value) for value in self.rng.sample(range(9), len(self.fields))]
         items = [f"{field} = {value}" for field, value in zip(self.fields, values, strict=True)]
-        if self.rng.random() < 0.2:
+        if self.may_reorder and self.rng.random() < 0.2:
             items.reverse()
         return self.note(in_parentheses(items if self.has_names and self.rng.random() < 0.5 else values), values)
 
@@ -174,6 +174,7 @@ class Generator:
         return Formula(form.format(key.text), "".join(by_field(form, key.plain)))
 
     def show_values(self):
+        self.may_reorder = False  # The parts are shown by position.
         pair = self.one_of(
             lambda: self.pair(lambda _: self.values(2), 1),
             lambda: self.apply("sum[Grid]({})", self.pair(lambda _: self.record(1), 1)),

@@ -5,6 +5,7 @@
 #include "front/check/captures.h"
 #include "front/check/early_reads.h"
 #include "front/check/expressions.h"
+#include "front/check/group_types.h"
 #include "front/check/groups.h"
 #include "front/check/names.h"
 #include "front/check/places.h"
@@ -82,6 +83,22 @@ Signature signature_of(ReductionName reduction) {
   add_pointers(signature, reduction.syntax->parameters);
   add_pointers(signature, reduction.syntax->inputs);
   return signature;
+}
+
+std::vector<syntax::Parameter> for_caller(Context& context, const Signature& signature,
+                                          Parameters written) {
+  Scope generics;
+  for (const syntax::Name& generic : signature.generics) generics[generic.text];
+  const Temporarily names(context.names, signature.around.with(std::move(generics)));
+  std::vector<syntax::Parameter> parameters(written.begin(), written.end());
+  for (syntax::Parameter& parameter : parameters) {
+    syntax::TypeExpr& type = parameter.type;
+    if (signature.function && written_fields(context, type)) type.kind = Kind::group;
+    syntax::TypeExpr& element = type.kind == Kind::array ? type.parts[0] : type;
+    if (is_tuple(context, element)) element.kind = Kind::tuple;
+    element.name.clear();
+  }
+  return parameters;
 }
 
 ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,

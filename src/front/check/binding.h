@@ -24,6 +24,11 @@ Signature signature_of(ReductionName reduction);
 /// One for each parameter; empty if it takes its default.
 using Arguments = std::vector<std::optional<ArrayExpr>>;
 
+/// These parameters of the signature, for `check_arguments`. Each type that is a name becomes a
+/// group, a tuple or nothing, so that it is not looked up among the caller's names.
+std::vector<syntax::Parameter> for_caller(Context& context, const Signature& signature,
+                                          std::span<const syntax::Parameter> written);
+
 /// One argument, or a default. An array's is checked `over` its region, if that is known.
 ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
                          const Syntax& written, const std::optional<Region>& over = std::nullopt);

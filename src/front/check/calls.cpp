@@ -5,9 +5,11 @@
 #include "front/check/ambiguous_tuples.h"
 #include "front/check/builtins.h"
 #include "front/check/conversions.h"
+#include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/externs.h"
 #include "front/check/facts.h"
+#include "front/check/field_calls.h"
 #include "front/check/functions.h"
 #include "front/check/group_results.h"
 #include "front/check/group_statements.h"
@@ -53,9 +55,10 @@ Group construct_group(Context& context, RecordName record, const GroupType& type
   syntax::Function made{name};
   for (std::size_t i = 0; i < fields.parts.size(); ++i)
     made.parameters.push_back({fields.field_names[i], fields.parts[i]});
-  Arguments arguments =
-      check_arguments(context, name, parameters_of(context, {&made, record.module}),
-                      arguments_of(call), call.span, "field");
+  Arguments arguments = check_arguments(
+      context, name,
+      for_caller(context, signature_of(FunctionName{&made, record.module}), made.parameters),
+      arguments_of(call), call.span, "field");
   std::vector<ArrayExpr> values;
   for (std::size_t i = 0; i < arguments.size(); ++i)
     std::ranges::move(split(context, std::move(*arguments[i]), type.shape.parts[i]),
@@ -238,24 +241,24 @@ bool is_generic_group(const std::optional<ArrayExpr>& argument) {
   return argument && group_in(*argument) && group_in(*argument)->shape.is_generic;
 }
 
-/// In `[i in R] y = f(x, i)`, the index is that of one field. So `f` is given that field of `x`.
-void keep_to_own_field(Context& context, std::span<const syntax::Parameter> parameters,
-                       Arguments& arguments) {
-  const auto is_own_index = [&](const std::optional<ArrayExpr>& argument) {
-    const Expr* value = argument ? std::get_if<Expr>(&argument->entity) : nullptr;
-    return value && follows_index(*value, context.names.pass->own_indices);
-  };
-  if (!context.names.pass || std::ranges::none_of(arguments, is_own_index)) return;
-  for (std::size_t i = 0; i < arguments.size(); ++i)
-    if (is_generic_group(arguments[i]) && parameters[i].type.kind != Kind::group)
-      arguments[i]->entity = in_turn(context, arguments[i]->entity, arguments[i]->span);
+/// A call for each element is bound again for each field, with all that its defaults do.
+void refuse_repeated_changes(const Context& context, std::span<const tree::Stmt> binding,
+                             Span call) {
+  if (!context.names.pass || !context.names.pass->is_repeated) return;
+  if (const Changes changes = changes_of(context, binding);
+      !changes.arrays.empty() || !changes.variables.empty())
+    throw Mistake("several-fields", call,
+                  "a default of this call would make its changes once for each field")
+        .help("give that argument yourself");
 }
 
 std::optional<Entity> call_with(Context& context, const FunctionName& declared, Arguments arguments,
                                 Span span, Stands stands) {
   const bool is_generic = std::ranges::any_of(arguments, is_generic_group);
   const FunctionName function = specialise(context, declared, arguments);
+  const std::size_t emitted = context.out->size();
   CallBinding binding = bind_arguments(context, signature_of(function), std::move(arguments), span);
+  refuse_repeated_changes(context, std::span(*context.out).subspan(emitted), span);
   join_split_names(context, *function.syntax, binding.names.scopes.back());
   std::optional<Entity> result = call_bound(context, function, std::move(binding), span, stands);
   if (Group* group = result ? std::get_if<Group>(&*result) : nullptr; group && !is_generic)
@@ -280,17 +283,19 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
   const Entity named = look_up(context, name_of(callee), NameKind::callable).entity;
   if (const auto* function = std::get_if<FunctionName>(&named)) {
     if (gives_row(*function->syntax)) misplace_row(function->syntax->name.text, call.span);
-    const std::vector<syntax::Parameter> parameters = parameters_of(context, *function);
+    const std::vector<syntax::Parameter> parameters =
+        for_caller(context, signature_of(*function), function->syntax->parameters);
     Arguments arguments =
         check_arguments(context, function->syntax->name, parameters, arguments_of(call), call.span);
-    keep_to_own_field(context, parameters, arguments);
+    FunctionName callee_here = *function;
+    keep_to_own_field(context, callee_here, parameters, arguments, call.span);
     // For `x: [R] T`, either R stands for several regions, or T for a tuple.
     for (std::size_t i = 0; i < arguments.size() && !function->module->is_library; ++i)
       if (arguments[i] && group_in(*arguments[i]) &&
           parameters[i].type.kind == syntax::TypeExpr::Kind::array)
         require_one_meaning(context, *group_in(*arguments[i]), call.span,
                             [&] { call_anything(context, call, stands); });
-    return call_with(context, *function, std::move(arguments), call.span, stands);
+    return call_with(context, callee_here, std::move(arguments), call.span, stands);
   }
   if (const auto* record = std::get_if<RecordName>(&named))
     return construct(context, *record, call);

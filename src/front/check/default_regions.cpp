@@ -72,9 +72,10 @@ Scope scope_of_call(Context& context, const Signature& signature, const Argument
     Symbol symbol = unbound(parameter);
     if (is_among(used, parameter)) {
       const Temporarily names(context.names, signature.around.with(scope));
-      const ArrayExpr given = arguments[i]
-                                  ? *arguments[i]
-                                  : check_argument(context, parameter, *parameter.default_value);
+      const ArrayExpr given =
+          arguments[i] ? *arguments[i]
+                       : check_argument(context, for_caller(context, signature, {&parameter, 1})[0],
+                                        *parameter.default_value);
       symbol = {as_passed(context, given), given.span};
     }
     scope[parameter.name.text] = std::move(symbol);

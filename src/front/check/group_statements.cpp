@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "front/check/ambiguous_tuples.h"
 #include "front/check/conversions.h"
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
@@ -178,7 +179,13 @@ Group as_group_of_type(Context& context, const syntax::Name& name, const GroupTy
 
 bool assign_from_group(Context& context, const syntax::Assign& statement, Span span) {
   const ArrayId first_new(context.arrays.size());
-  const ArrayExpr value = check_group(context, statement.value);
+  ArrayExpr value = check_group(context, statement.value);
+  if (const Shape top = is_value(value) ? top_shape_of(element_type(context, value)) : Shape{};
+      !top.parts.empty()) {
+    refuse_transposition(value);
+    value.entity = hold(context, std::get<Expr>(value.entity));
+    value.entity = make_group(top, split(context, value, top));
+  }
   const Group* group = group_in(value);
   if (!group) return false;
   const Group copy = new_group(context, {.span = value.span}, type_of(context, *group),

@@ -16,7 +16,7 @@ Group as_group_of_type(Context& context, const syntax::Name& name, const GroupTy
                        const std::vector<ArrayExpr>& values);
 
 /// `(a, b) = value`, where the targets are groups or are over different regions. False if the value
-/// turns out to be no group.
+/// is neither a group nor a tuple of values.
 bool assign_from_group(Context& context, const syntax::Assign& statement, Span span);
 
 }  // namespace tessel::check

@@ -125,8 +125,8 @@ CheckedUse check_use(Context& context, const Syntax& call, Form form,
   Pushed scope(context.names.scopes);
   Pushed domain(context.domains, {.is_reduction = true});
   const Syntax* key = use.bracket ? check_domain(context, *use.bracket) : nullptr;
-  for (auto& input :
-       check_arguments(context, written.name, written.inputs, use.inputs, call.span, "input"))
+  const auto inputs = for_caller(context, signature_of(*reduction), written.inputs);
+  for (auto& input : check_arguments(context, written.name, inputs, use.inputs, call.span, "input"))
     arguments.push_back(std::move(input));
   const bool joins_fields = joining == Joining::fields && turns_taken(context) > 0;
   if (!domain->region && joins_fields && std::ranges::none_of(arguments, is_small))

@@ -244,13 +244,6 @@ class Splitter {
 
 }  // namespace
 
-std::vector<syntax::Parameter> parameters_of(Context& context, const FunctionName& function) {
-  std::vector<syntax::Parameter> parameters = function.syntax->parameters;
-  for (syntax::Parameter& parameter : parameters)
-    if (fields_of(context, function, parameter.type)) parameter.type.kind = Kind::group;
-  return parameters;
-}
-
 void join_split_names(const Context& context, const syntax::Function& function, Scope& scope) {
   const auto names = context.split_names.find(&function);
   if (names == context.split_names.end()) return;

@@ -10,9 +10,6 @@
 
 namespace tessel::check {
 
-/// For `check_arguments`: its parameters, with those marked whose types are groups.
-std::vector<syntax::Parameter> parameters_of(Context& context, const FunctionName& function);
-
 /// Declares in `scope` each name that was split, as the group of its parts, if all are there.
 void join_split_names(const Context& context, const syntax::Function& function, Scope& scope);
 /// Without parts if the name was not split.
