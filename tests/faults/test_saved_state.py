@@ -201,7 +201,10 @@ def test_workers_that_start_after_the_end_touch_no_output(tessel):
             with suppress(ProcessLookupError):  # Its node may have seen the mark and left already.
                 os.kill(worker["pid"], signal.SIGKILL)
     wait_until(lambda: not {machine["pid"] for machine in machines} & set(tessel.processes()), "the nodes to leave")
-    assert writers() <= earlier and 80 <= np.load(out / "u.npy")[0] <= 129
+    saves = [event["iteration"] for event in events_in(tessel.directory / "events", "saved")]
+    published = np.load(out / "u.npy")[0]
+    assert writers() <= earlier and published >= 80 and published in (saves[-1], 129)
+    assert published == 129 or [np.load(path)[0] for path in out.glob(".tessel-*/129-*-u.npy")] == [129]
 
 
 def test_a_checkpoint_with_nans_is_restored_by_other_kernels(tessel, tmp_path):

@@ -121,7 +121,8 @@ void require_unchanged_inputs(const Request& request, bool has_results) {
   const job::Summary summary = ledger.summary().value_or(job::Summary{});
   if (has_results)
     for (const auto& [name, input] : replaced_inputs(ledger, summary)) inputs.erase(name);
-  if (const auto changes = changes_of(inputs, request, summary.outputs); !changes.empty())
+  if (const auto changes = changes_of(inputs, request, outputs_of_all_runs(ledger, summary));
+      !changes.empty())
     throw Refusal(changes.begin()->second +
                   ". If the job has done with that input, moving the file away lets it go on");
 }

@@ -9,6 +9,7 @@
 
 #include <thread>
 #include "base/address.h"
+#include "base/files/file_server.h"
 #include "base/hash.h"
 #include "base/stored_format.h"
 #include "base/version.h"
@@ -362,8 +363,7 @@ bool Ledger::has_beat() const {
   if (first->host == net::host_name() && !is_running_here(*first)) return false;
   for (int looks = 0; looks < 60; ++looks) {
     std::this_thread::sleep_for(50ms);
-    // Only opening a directory makes NFS look for news in it.
-    FileDescriptor(::open(folder_->path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)).close();
+    files::look_afresh(folder_->path("state.json"));
     const std::optional<RunState> now = state();
     if (now && now->ended) return false;
     if (now && (now->beat != first->beat || now->pid != first->pid)) return true;

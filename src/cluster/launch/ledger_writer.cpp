@@ -199,7 +199,8 @@ void LedgerWriter::add_end(const Outcome& outcome, Durability durability) const 
 bool LedgerWriter::settle_log() {
   if (has_lost_directory()) return false;
   write_state();
-  return written_.lines == received_.lines && sync_log(written_);
+  // A file server reports an old refusal only now. The second attempt writes the lines again.
+  return written_.lines == received_.lines && (sync_log(written_) || sync_log(written_));
 }
 
 bool LedgerWriter::record_end(const Outcome& outcome) try {
@@ -216,8 +217,7 @@ std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
 
   // Nobody will print these lines again, so a power cut must not take them.
   lines({});
-  const bool is_logged =
-      !log_ || received_.lines == 0 || (sync_log(written_) && written_.lines == received_.lines);
+  const bool is_logged = !log_ || received_.lines == 0 || settle_log();
   if (log_ && is_logged && !has_lost_directory()) log_->settle_copy();
   if (!is_logged && outcome.status == ExitStatus::done) {
     return end({ExitStatus::try_later,

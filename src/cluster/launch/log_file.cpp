@@ -92,6 +92,8 @@ bool LogFile::append(std::string_view text) {
   } catch (const WorldError&) {
   } catch (const Untrusted&) {
   }
+  // On NFS this may be the one report that earlier writes were dropped.
+  has_failed_ = true;
   copy_.close();  // It may have taken a part.
   return false;
 }
@@ -115,16 +117,21 @@ void LogFile::settle_copy() try {
 
 void LogFile::sync(std::int64_t bytes) {
   // After a failure the kernel may drop the pages, and then call the next sync a success.
-  if (std::exchange(has_sync_failed_, true)) {
-    const std::scoped_lock lock(mutex_);
-    put(printed_, tail_start_, tail_);
+  try {
+    if (has_failed_.exchange(false)) {
+      const std::scoped_lock lock(mutex_);
+      put(printed_, tail_start_, tail_);
+    }
+    printed_.sync();
+  } catch (const WorldError&) {
+    has_failed_ = true;
+    throw;
   }
-  printed_.sync();
-  has_sync_failed_ = false;
   if (!is_named(*folder_, Ledger::kPrinted, printed_))
     throw WorldError(printed_.name() + " has been removed");
   if (const auto copy = folder_->open_if_present(Ledger::kLog, O_RDONLY)) copy->sync();
   const std::scoped_lock lock(mutex_);
+  if (has_failed_) throw WorldError("cannot write " + printed_.name());
   if (bytes > tail_start_) tail_.erase(0, bytes - std::exchange(tail_start_, bytes));
 }
 

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include <atomic>
 #include "base/hash.h"
 #include "cluster/launch/ledger.h"
 
@@ -43,7 +44,8 @@ class LogFile {
   std::mutex mutex_;
   std::string tail_;  // All from `tail_start_` on: what is not yet written, or not yet synced.
   std::int64_t tail_start_ = 0;
-  bool has_sync_failed_ = false;
+  std::atomic<bool> has_failed_ =
+      false;  // A write or a sync, since the whole tail was last written.
 };
 
 }  // namespace tessel::launch

@@ -269,9 +269,11 @@ std::string stop(const fs::path& job_directory) {
     write_in_time(ledger, [&] { ledger.book().add(named, life::StopAsked{}, Durability::cached); });
   };
   const bool is_attended = locked || ledger.has_viewers();
+  bool is_writable = true;
   try {
     if (is_attended) ask();
   } catch (const WorldError&) {
+    is_writable = false;
     // The machines must still be told.
   }
   const StopAnswer answer = directory ? stop_job(ledger.folder()) : StopAnswer::none;
@@ -281,7 +283,7 @@ std::string stop(const fs::path& job_directory) {
     return ledger.has_keeper() ? stop(job_directory) : stop_unconfirmed(ledger, answer);
   if (!stopped) ask();
   for (int tries = 0; ledger.kept_run().value_or(named + 1) <= named; ++tries) {
-    if (tries >= 500 && stopped && directory->has_ended()) return kStopped;
+    if (tries >= 500 && stopped && (!is_writable || directory->has_ended())) return kStopped;
     if (tries == 3000) throw WorldError("the job has not stopped yet; see `tessel status`");
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }

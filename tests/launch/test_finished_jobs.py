@@ -1,0 +1,181 @@
+"""No command takes a finished job's results back, or passes old ones off for new."""
+
+import os
+import shutil
+import subprocess
+
+import h5py
+import numpy as np
+import pytest
+
+from held import SIMULATED, printed
+from lives import ONE_MACHINE, on_one_and_on_two, run_and_kill
+from support import facts, wait_until
+
+UPDATING = "input model: [0..?] f64\niterate k in 0..60 { model += 1 }\nprint max(model)\noutput model\noutput other = model"
+
+
+def run(tessel, *options, **how):
+    return tessel("run", "program.tsl", "-n", 2, "--job", "job", *options, **how)
+
+
+@on_one_and_on_two
+def test_a_job_is_never_applied_to_its_own_result(tessel, tmp_path, machines):
+    tessel.write(UPDATING)
+    np.save(tmp_path / "model.npy", np.zeros(4))
+    assert run(tessel, *machines).stdout == run(tessel, *machines).stdout == "60\n"
+    (tmp_path / "other.npy").unlink()
+    assert "model.npy" in run(tessel, *machines, status=75).stderr
+    np.save(tmp_path / "model.npy", np.zeros(4))
+    assert run(tessel, *machines).stdout == "60\n" and (tmp_path / "other.npy").exists()
+
+
+def test_nor_if_it_dies_on_one_machine_between_replacing_two_inputs(tessel, tmp_path):
+    killer = tessel.write("""#define _GNU_SOURCE
+        #include <signal.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int rename(const char* old, const char* name) {
+          if (strstr(name, "/b.npy")) raise(SIGKILL);
+          return syscall(SYS_rename, old, name);
+        }""", "killer.c")
+    subprocess.run(["cc", "-shared", "-fPIC", killer, "-o", tmp_path / "killer.so"], check=True)
+    tessel.write("input a, b: [0..4] f64\na += 1\nb += 1\noutput a, b")
+    for name in "ab":
+        np.save(tmp_path / name, np.zeros(4))
+    order = tessel.environment.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+    run(tessel, env={"LD_PRELOAD": str(tmp_path / "killer.so"), "ASAN_OPTIONS": order}, status=-9)
+    assert tessel.status("job")["state"] != "finished"
+    run(tessel)
+    assert [np.load(tmp_path / f"{name}.npy")[0] for name in "ab"] == [1, 1] and not list(tmp_path.glob(".tessel-*"))
+
+
+@on_one_and_on_two
+def test_a_job_whose_results_stand_computes_nothing_even_after_a_move(tessel, tmp_path, machines):
+    (tmp_path / "first").mkdir()
+    tessel.write('var u: [0..9] int\niterate k in 0..60 { u += 1; if k % 5 == 4 { write u to "u.npy" } }\nprint max(u)', "first/program.tsl")
+    run(tessel, *machines, prefix=["env", "-C", "first"])
+    wait_until(lambda: not tessel.processes(), "the nodes to leave")
+    shutil.rmtree(tmp_path / "first/job/scratch", ignore_errors=True)
+    written = (tmp_path / "first/u.npy").stat().st_mtime_ns
+    for name in "first", "second":
+        project = (tmp_path / "first").rename(tmp_path / name)
+        assert run(tessel, *machines, prefix=["env", "-C", name]).stdout == "60\n"
+        assert (project / "u.npy").stat().st_mtime_ns == written
+
+
+def test_computing_a_lost_output_again_puts_no_earlier_version_over_another(held):
+    held.allow()
+    held.submit(*SIMULATED).wait()
+    for name in "out/early.npy", "events":
+        (held.directory / name).unlink()
+    (held.directory / "trace").write_text("")
+    held.allow(0)
+    again = held.submit(*SIMULATED)
+    held.run_to(190)
+    held.tessel("stop", "job")
+    again.wait(75)
+    assert (held.out / "early.npy").exists() and np.load(held.out / "latest.npy")[0] == 300
+
+
+@pytest.mark.parametrize("body", ["LOOP\nWRITES", "fn work(limit: int) { LOOP\nWRITES }\nwork(limit)"])
+def test_a_raised_limit_counts_although_other_iterations_follow_its_loop(tessel, tmp_path, body):
+    body = body.replace("LOOP", "iterate k in 0..limit { u += 1 }").replace("WRITES", 'for i in 0..3 { write u to "u{i}.npy"; print max(u) }')
+    tessel.write("tunable limit = 30\nvar u: [0..9] int\n" + body)
+    run(tessel, *SIMULATED)
+    assert run(tessel, *SIMULATED, "--set", "limit=70").stdout == "70\n" * 3 and np.load(tmp_path / "u0.npy")[0] == 70
+
+
+def test_a_raised_limit_needs_no_new_start_in_a_job_that_reads_its_own_file(tessel):
+    tessel.write('tunable limit = 130\nvar u, v: [0..9] int = 5\nwrite u to "v.npy"\niterate k in 0..limit { u += 1 }\nread v from "v.npy"\nprint max(u - v)')
+    run(tessel, *SIMULATED)
+    result = run(tessel, *SIMULATED, "--set", "limit=140")
+    assert result.stdout == "140\n" and "from the start" not in result.stderr and "from iteration 0" not in result.stderr
+
+
+def test_a_changed_dataset_counts_although_the_job_wrote_to_its_file(tessel, tmp_path):
+    tessel.write('input speed: [0..4] f64 from "survey.h5"\nlet model = 2 * speed\nwrite model to "survey.h5"\nprint sum(model)')
+    with h5py.File(tmp_path / "survey.h5", "w") as file:
+        file["speed"] = np.ones(4)
+    assert run(tessel, *SIMULATED).stdout == run(tessel, *SIMULATED).stdout == "8\n"
+    with h5py.File(tmp_path / "survey.h5", "r+") as file:
+        file["speed"][...] = 2
+    assert "speed" in run(tessel, *SIMULATED, status=75).stderr
+
+
+def install_library(tessel, gain):
+    folder = tessel.directory / f"lib{gain}"
+    folder.mkdir()
+    source = tessel.write(f"long gain(long k) {{ return {gain}; }}", "gain.c")
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", folder / "libgain.so"], check=True)
+    tessel.environment["LD_LIBRARY_PATH"] = str(folder)
+
+
+GAINING = """extern fn gain(k: int) -> int from "libgain.so"
+var u: [0..9] int
+iterate k in 0..300 { u += gain(k) + held(k) }
+print max(u)
+write u to "u.h5"
+"""
+
+
+def test_so_does_another_library_on_the_path(held):
+    held.write(GAINING)
+    held.allow()
+    install_library(held.tessel, 1)
+    held.submit(*SIMULATED).wait()
+    install_library(held.tessel, 2)
+    assert "lib2/libgain.so" in held.submit(*SIMULATED).wait(75).stderr
+
+
+def test_also_at_a_restart_point(held):
+    held.write(GAINING)
+    install_library(held.tessel, 1)
+    run_and_kill(held, 1, *ONE_MACHINE)
+    install_library(held.tessel, 2)
+    held.allow()
+    assert held.submit(*ONE_MACHINE).wait().stdout == "600\n"
+
+
+def test_a_failed_job_may_get_a_mended_input_but_not_one_that_its_checkpoint_rests_on(tessel, tmp_path):
+    tessel.write('input start: [0..4] f64\nvar u = start\niterate k in 0..130 { u += 1 }\n'
+                 'var late: [0..4] f64\nread late from "late.npy"\nassert min(late) > 0\nprint max(u * late)')
+    for name in "start", "late":
+        np.save(tmp_path / name, np.zeros(4))
+    run(tessel, *SIMULATED, status=1)
+    for name in "start", "late":
+        np.save(tmp_path / name, np.ones(4))
+    for _ in range(2):
+        assert "start.npy has changed" in run(tessel, *SIMULATED, status=75).stderr
+    np.save(tmp_path / "start", np.zeros(4))
+    assert run(tessel, *SIMULATED).stdout == "130\n"
+
+
+def test_a_job_whose_output_was_lost_keeps_its_checkpoint(held):
+    held.write('var u: [0..9] int\niterate k in 0..130 { u += 1 }\noutput u\nu += held(max(u))\nprint max(u)')
+    first = held.submit(*SIMULATED, "--scratch", "scratch")
+    held.run_to(130)
+    shutil.rmtree(wait_until(lambda: next(held.out.glob(".tessel-*/1-*u.npy"), None), "the write").parent)
+    held.allow()
+    first.wait(75)
+    held.wait_until_gone()
+    for disk in (held.directory / "scratch").iterdir():
+        held.tessel("clean", "--scratch", disk)
+    held.submit(*SIMULATED, "--scratch", "scratch").wait()
+    assert held.events("resumed")[-1]["iteration"] >= 80
+
+
+def test_a_finished_job_with_pieces_keeps_its_build(tessel, tmp_path):
+    tessel.write('var u: [0..200000] f64\niterate k in 0..9 { u += 1 }\nwrite u to "u.h5"')
+    run(tessel, *SIMULATED, "--pieces", env={"TESSEL_BUILDS": str(tmp_path / "builds")})
+    assert [path for path in tmp_path.glob("builds/*.jobs/*") if str(tmp_path / "job") in path.read_text()]
+
+
+def test_nodes_that_wait_do_not_unfinish_it(held):
+    held.allow()
+    assert held.submit(*SIMULATED).wait().stdout == printed()
+    held.wait_until_gone()
+    held.tessel.start("node", "--join", "job", "--name", "late", "--scratch", "late", "--simulated", "--allow-memory-scratch", "--interface", "lo")
+    wait_until(lambda: any(name.startswith("late.") for name in os.listdir(held.job / "addresses")), "the node")
+    assert held.tessel.status("job")["state"] == "finished" and facts(held.job, "published")

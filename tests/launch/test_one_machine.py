@@ -1,0 +1,54 @@
+"""A restart point outlasts what a checkpoint does."""
+
+import numpy as np
+
+from held import printed
+from lives import ONE_MACHINE, run_and_kill, step_until_saved
+from test_moves import PROGRAM, make_project, results_in, submit
+from test_reruns import another_build
+
+
+def test_it_follows_its_project(held):
+    options = [*ONE_MACHINE, "--job", "job", "--events", held.directory / "events"]
+    project = make_project(held, "first", PROGRAM)
+    submit(held, project, *options)
+    step_until_saved(held, 80)
+    held.kill_everything()
+    moved = project.rename(held.directory / "second")
+    for folder in "in", "out":  # Its old name is used again.
+        (project / folder).mkdir(parents=True)
+    held.allow()
+    result = submit(held, moved, *options).wait()
+    calm = make_project(held, "calm", PROGRAM)
+    assert result.stdout == submit(held, calm).wait().stdout and results_in(moved) == results_in(calm)
+    assert held.events("resumed")[0]["iteration"] > 80 and not list(project.glob("*/*"))
+
+
+def test_it_keeps_its_tiles_on_more_cores(held):
+    command = ["run", "held.tsl", "--job", "job", "--events", "events", *ONE_MACHINE]
+    held.tessel.start(*command, "-n", 2)
+    step_until_saved(held, 1)
+    held.kill_everything()
+    held.allow()
+    assert held.tessel(*command).stdout == printed() and held.events("resumed")[0]["processes"] == 2
+
+
+def test_it_needs_no_starting_model_of_two_dimensions(held):
+    held.write("input start: [0..40, 0..30] f64\nvar m: [0..40, 0..30] f64\nm = 1 / start\niterate k in 0..300 { m += 1 + held(k) }\nprint max(m)")
+    np.save(held.directory / "start.npy", np.ones((40, 30)))
+    run_and_kill(held, 1, *ONE_MACHINE)
+    (held.directory / "start.npy").unlink()
+    held.allow()
+    assert held.submit(*ONE_MACHINE).wait().stdout == "301\n"
+
+
+def test_another_build_hands_it_over_or_leaves_it_alone(held, tessel):
+    tessel.environment["TESSEL_BUILDS"] = str(held.directory / "builds")
+    run = held.submit(*ONE_MACHINE)
+    step_until_saved(held, 1)
+    tessel("stop", "job")
+    run.wait(75)
+    held.allow()
+    command = [another_build(tessel)[0], "run", *held.arguments("--job", "job", *ONE_MACHINE)]
+    tessel.start_other(*command, env={"TESSEL_BUILDS": str(held.directory / "none")}).wait(75)
+    assert tessel.start_other(*command).wait().stdout == printed() and held.events("resumed")
