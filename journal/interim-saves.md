@@ -31,3 +31,17 @@ Only the last of these was built. The others were dropped on reading the code, s
 - 204 random programs with members (long, in teams, nested, very many, and in rounds) each lost a worker or a machine, on 2 to 4 processes. An `extern` noted every trip. A member repeated at most 50 trips,
   and at most 48 members finished twice, besides one for each process. Files, lines and the count of iterations were those of an undisturbed run.
 - 8,000 simulated schedules with interim saves broke no promise.
+
+## Cost
+Four processes on two simulated machines, on four cores of a host with a load of 30 to 55, whose syncs take about a millisecond. Seconds from `started` to `finished`; the two builds ran in turn.
+
+| Job | Runs | 0.2.0 | Now |
+|---|--:|---|---|
+| The main job's `latency` shape, 2,000 iterations | 12 | 1.5 (1.3-3.6) | 1.8 (1.3-3.7) |
+| `waveform_inversion.tsl`, 200 x 100, 4 shots of 600 steps | 4 | 1.2 (1.1-2.1) | 1.2 (1.1-1.4) |
+| `travel_times.tsl`, 64 sources, 64² | 4 | 2.2 (1.9-2.3) | 2.1 (1.8-2.4) |
+| 8 members, each with an `iterate` of 1,000 steps on 500² | 4 | 0.39 | 0.78 |
+| 100,000 members that add to a number | 2 | 0.04 | 5.5 |
+
+The first three make as many announced saves as before. The main job's medians differ by less than its noise, and its best runs agree (1.29 and 1.28 s).
+A member's `iterate` now costs what a job's does. Tiny members get through about 25 for each save, so on a slower disk that row would be worse in proportion.

@@ -19,7 +19,7 @@ The reading found four more incomplete keys. We mended them, but have no program
 |---|---|
 | A fresh engine for each member, as teams have | Not chosen. It costs 0.4 ms a member ([measured for teams](each.md)), and builds every outer operator again. It is what the forgetting mode does |
 | A fresh engine only after a matrix has chosen a layout | Not built. Short members that share one outer operator would pay for it each time |
-| **Layouts that follow from their regions alone** | Chosen. With one tile, layouts differ only in the size of their blocks |
+| **Layouts that follow from their regions alone** | Chosen. With one tile, layouts differ only in the size of their blocks. Eight members with a matrix of 2 million nonzeros took 0.73 s, against 0.79 before (four noisy pairs) |
 
 ## What the mode cannot see
 It keeps a job's layouts, since those are part of its state. It drops products and reductions only at the end of a trip, where none is under way.

@@ -262,6 +262,10 @@ void Coordinator::lost(const Peer& peer) {
 void Coordinator::drop(const Peer& peer, const std::string& why) {
   auto gone = followers_.extract(peer);
   if (gone.empty()) return;
+  // A run of lost packets may have silenced it. It comes back as a spare, which is never named.
+  Stragglers::Case* const slow = stragglers_.case_against_network(peer);
+  if (slow && gone.mapped().silence >= ticks::recent && leader() && leader()->is_holder(peer))
+    name_straggler(gone.mapped(), *slow, "It has now fallen silent");
   last_loss_ = now_;
   if (preparing()) {
     preparing()->unanswered.erase(peer);

@@ -236,6 +236,7 @@ class Coordinator {
   void lead(Choice choice);
   void hear(Leading& phase, const Peer& peer, Message message);
   void tick(Leading& phase);
+  void name_straggler(const Follower& follower, Stragglers::Case& slow, const char* outlook);
   void warn_of_earlier_copies(const Choice& choice);
   void note_iteration(Leading& phase, std::int64_t reached);
   void note_progress(Leading& phase);

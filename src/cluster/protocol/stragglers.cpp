@@ -31,6 +31,12 @@ const Slowness* Stragglers::slowness_of(const Peer& peer, std::int64_t now) cons
   return slow.confirmed || slow.benched_until > now ? &slow.slowness : nullptr;
 }
 
+Stragglers::Case* Stragglers::case_against_network(const Peer& peer) {
+  const auto found = cases_.find(peer);
+  if (found == cases_.end() || found->second.evidence == 0) return nullptr;
+  return found->second.slowness.resource == Resource::network ? &found->second : nullptr;
+}
+
 int Stragglers::suspicion_of(const Peer& peer, std::int64_t now) const {
   if (slowness_of(peer, now)) return 2;
   return cases_.contains(peer) && cases_.at(peer).benched_until;

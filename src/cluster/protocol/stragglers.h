@@ -28,6 +28,8 @@ class Stragglers {
   Case* observe(const Peer& peer, std::optional<Slowness> slowness, std::int64_t now);
   /// Null unless it is slow, or was swapped out lately. An idle machine hides most ailments.
   const Slowness* slowness_of(const Peer& peer, std::int64_t now) const;
+  /// Its case, if its network has been slow of late, even if not for long enough.
+  Case* case_against_network(const Peer& peer);
   /// 2 if it is slow, 1 if it was once swapped out, and otherwise 0.
   int suspicion_of(const Peer& peer, std::int64_t now) const;
 

@@ -107,6 +107,17 @@ bool Coordinator::can_do_without(const Follower& slow) const {
   return std::ssize(better) >= machines_needed(job_);
 }
 
+void Coordinator::name_straggler(const Follower& follower, Stragglers::Case& slow,
+                                 const char* outlook) {
+  if (!slow.reported.insert(slow.slowness.resource).second) return;
+  clients_.tell({.kind = Event::Kind::straggler,
+                 .iteration = iteration_,
+                 .text = fmt::format("machine {} holds the job back: {}. {}", follower.profile.name,
+                                     slow.slowness.evidence, outlook),
+                 .machine = follower.profile.name,
+                 .resource = slow.slowness.resource});
+}
+
 bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stragglers::Case& slow,
                                   double rate) {
   const Peer& peer = follower.profile.peer;
@@ -131,15 +142,7 @@ bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stra
           ? "No spare can take its place, unless you add one with `tessel node --join`"
       : ends_soon ? "The job ends too soon for a spare to pay"
                   : nullptr;
-  if (slow.reported.insert(slowness.resource).second) {
-    clients_.tell({.kind = Event::Kind::straggler,
-                   .iteration = iteration_,
-                   .text = fmt::format("machine {} holds the job back: {}. {}",
-                                       follower.profile.name, slowness.evidence,
-                                       obstacle ? obstacle : "If that lasts, it will be replaced"),
-                   .machine = follower.profile.name,
-                   .resource = slowness.resource});
-  }
+  name_straggler(follower, slow, obstacle ? obstacle : "If that lasts, it will be replaced");
   if (obstacle) return false;
   if (!stragglers_.has_cost_enough(slow, swap_s)) {
     // Unsaved work can grow as fast as the loss does. A save takes it out of the price.

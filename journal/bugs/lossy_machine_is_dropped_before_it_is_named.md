@@ -1,0 +1,13 @@
+# A machine that loses packets was dropped before it was named
+
+**Showed.** `test_a_machine_that_loses_incoming_packets_is_named` failed now and then. We ran it 508 times, 8 to 14 at once on four cores of a host with a load of 20 to 90; the first 200 were of 0.2.0, and some of the last 108 ran beside 40 or more programs that spin. One failed.
+
+**Cause.** We had expected starved nodes, whose lateness the detector ignores. But that run's events show the machine given up as dead, 10 s into the epoch. With retries a second apart, seven losses in a row are enough. It came back as a spare, and spares are never named.
+
+**Fix.** A working machine that falls silent while there is evidence against its network is named as it is dropped.
+
+**Cost.** A machine that is late for one second by chance, and then loses power, is named too. **The fix is partial:** one that falls silent in the first 4 s of its losses has shown no evidence yet. We reckon that to be a third of these misses.
+
+**Test.** `Silenced.AMachineIsNamedOnlyIfItsNetworkWasAlreadySlow` in `tests/unit/simulator/silenced_test.cpp`. The flaky test is unchanged.
+
+**Found by** CI.
