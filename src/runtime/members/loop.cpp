@@ -175,8 +175,8 @@ void Loop::apply_to_values(const Report& report) {
     for (std::size_t i = 0; i < step_.values.size(); ++i) {
       const auto& [slot, type, combine] = body_.boundary.values[i];
       if (combine == Combine::none) continue;
-      apply_totals(combine, type, worker_.frame.at(step_.values[i]), rest.data());
-      rest = rest.subspan(terms_->values[i].size());
+      const Bytes total = take_total(rest, terms_->values[i]);
+      apply_totals(combine, type, worker_.frame.at(step_.values[i]), total.data());
     }
   }
 }

@@ -7,6 +7,7 @@
 #include "front/tree/members.h"
 #include "runtime/executor.h"
 #include "runtime/members/save_watch.h"
+#include "runtime/members/changes.h"
 #include "runtime/snapshot.h"
 
 namespace tessel::runtime::members {
@@ -239,9 +240,9 @@ void MemberJob::begin_member(const Task& task) {
 bool MemberJob::end_member() {
   const Worker& worker = engine_->worker;
   Report& report = contribution_.report;
-  for (const auto& [slot, type, combine] : worker.plan.boundary.values)
-    if (combine != Combine::none)
-      report.totals.append(worker.frame.data() + slot.value, size_of(type));
+  for (std::size_t i = 0; i < terms_->values.size(); ++i)
+    if (const auto& total = worker.plan.boundary.values[i]; total.combine != Combine::none)
+      add_total(report.totals, engine_->worker.frame.at(total.slot), terms_->values[i]);
   for (OuterArray& array : arrays_) array.end_member(contribution_, setting_.own_tile);
   const auto is_of_a_file = [](const Event& event) {
     return std::holds_alternative<Wrote>(event) || std::holds_alternative<Opened>(event);
