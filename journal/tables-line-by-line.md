@@ -24,12 +24,15 @@ These are read in the usual way, without a refusal, since the ordinary case look
 | An empty line in a table of one column | No row, as in pandas. `empty_rows=nan` makes it one |
 | 0 above one column of integers | A row, though it may be the name of a Series |
 | A total without a label | A row |
-| A comment of as many words as there are columns, with the wanted name among them, as the last such line above the rows | The header |
+| A comment of as many words as there are columns, with the wanted name among them | The header, unless another line has that name elsewhere, or it starts with a capital and a list of as many words follows |
 
 ## What the seeded test found
 `tests/files/test_random_tables.py` writes 3,000 tables, by pandas itself and as people and R do. R was not run; its forms follow its manual. It found two mistakes in the first version:
 - With tabs, R's row name and one empty cell gave the row the header's width when it was cut at spaces, and the columns moved. Rows that all have one tab more than the header are no longer cut so.
 - A title of three words above three columns passed for their names, so pandas's `0 1 2` below it was a row.
+
+A check of the fix then found ordinary tables that it refused: a remark of two words below `# depth vp`, the edge `0,1` below `src,dst`, the header `time in out`, and a last row `max_iter`.
+Each rule was narrowed. The seeded test had missed them because its titles and labels came from short lists.
 
 Wrong guess: that an empty file could stand for an array without elements. It is also what a failed export leaves.
 

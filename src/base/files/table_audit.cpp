@@ -148,8 +148,11 @@ class Totals {
     bool is_leading = true;
     for (std::size_t i = 0; i < cells.size(); is_leading = is_leading && cells[i].empty(), ++i) {
       if (cells[i].size() < 3 || initial_of(cells[i]) == kDigit) continue;
-      const bool is_total = says_total(cells[i]);
-      if (!is_total && !(is_leading && says_statistic(cells[i]))) continue;
+      const bool is_remark = !is_leading && std::ranges::count(cells[i], ' ') > 1;
+      const bool is_total = !is_remark && says_total(cells[i]);
+      const bool is_statistic = is_leading && says_statistic(cells[i]) &&
+                                !(i < first_row.size() && says_statistic(first_row[i]));
+      if (!is_total && !is_statistic) continue;
       const Label label{line, std::string(cells[i])};
       const bool is_out_of_place = (i < first_row.size() && is_number(first_row[i])) ||
                                    (is_leading && i > 0 && !first_row[0].empty());
@@ -201,7 +204,7 @@ class Totals {
 
   static bool says_statistic(std::string_view cell) {
     return starts_with_any(cell, {"su", "me", "av", "co", "st", "mi", "ma"}) &&
-           initial_of(cell.substr(first_word(cell).size())) != kDigit &&
+           cell.substr(first_word(cell).size(), 1).find_first_not_of(" :(.") == kNone &&
            is_among(first_word(cell),
                     "sum mean median average avg count std stdev min max minimum maximum");
   }

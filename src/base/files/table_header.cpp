@@ -219,6 +219,14 @@ class Search {
 /// And one word may be a line of a legend, if a comma could part the rows' cells.
 void expect_no_rival_comment(TopLines& top, const Reading& reading, std::string_view first_row) {
   if (!is_comment(reading.header) || (reading.width == 1 && first_row.find(',') == kNone)) return;
+  // Usually it is the other way round, and a remark follows the header. Only a capital tells.
+  const auto has_capital = [](std::string_view text) {
+    return !text.empty() && std::isupper(static_cast<unsigned char>(text[0])) != 0;
+  };
+  if (reading.width > 1 &&
+      (reading.separator != ' ' || !has_capital(reading.names[0]) ||
+       std::ranges::count_if(reading.names, has_capital) == std::ssize(reading.names)))
+    return;
   const std::size_t first =
       reading.width == 1 && reading.index > 0 ? reading.index - 1 : reading.index;
   for (std::size_t index = first; top.at(index)->text != first_row; ++index) {
@@ -239,7 +247,11 @@ void expect_no_row_above(TopLines& top, const Reading& reading, const Cells& fir
     const Cells cells = cells_of(line.text, reading.separator);
     if (!reading.is_row(line.text) || std::ranges::none_of(cells, is_number) || is_prose(cells))
       continue;
-    const auto are_alike = [](std::string_view cell, std::string_view below) {
+    const auto are_alike = [&](std::string_view cell, std::string_view below) {
+      const bool is_titles_year = cell.size() == 4 && below.size() != 4 && is_text(cells[0]) &&
+                                  (cell.starts_with("19") || cell.starts_with("20")) &&
+                                  cell.find_first_not_of("0123456789") == kNone;
+      if (is_titles_year) return false;
       return is_missing(below) || (is_text(cell) == is_text(below) && !cell.empty());
     };
     if (std::ranges::equal(std::span(cells).first(reading.width),
@@ -282,7 +294,7 @@ void expect_a_name_for_each_time(const Reading& reading, const Cells& first_row)
     const std::string name = plain_name(reading.names[i]);
     const auto is_in_name = [&](std::string_view part) { return name.find(part) != kNone; };
     if (std::ranges::any_of(Cells{"time", "hh", "hms", "utc", "gmt", "zeit", ":"}, is_in_name) ||
-        is_among(name, "t t0 ot hour heure hora clock origin arrival onset pick") ||
+        is_among(name, "t t0 ot ut lt hour heure hora clock origin arrival onset pick") ||
         std::ranges::max(reading.columns, {}, &Column::index).index < i)
       continue;
     throw Malformed(fmt::format(

@@ -22,6 +22,15 @@ std::string_view without_unit(std::string_view name) {
   return has_unit ? name.substr(0, bracket) : name;
 }
 
+/// `vp_vs` may name `Vp/Vs`, since a field can have no sign.
+bool has_underscores_for_signs(std::string_view field, std::string_view column) {
+  return !field.starts_with('_') && !field.ends_with('_') &&
+         std::ranges::equal(field, column, [](char own, char other) {
+           return in_lower_case(own) == in_lower_case(other) ||
+                  (own == '_' && (other == '/' || other == '.' || other == '-'));
+         });
+}
+
 }  // namespace
 
 const TopLines::Line* TopLines::at(std::size_t index) {
@@ -92,7 +101,8 @@ std::vector<std::size_t> columns_called(const Cells& names, std::string_view nam
   std::vector<std::size_t> exact, alike;
   for (std::size_t i = 0; i < names.size(); ++i) {
     if (names[i] == name) exact.push_back(i);
-    if (plain_name(names[i]) == plain) alike.push_back(i);
+    if (plain_name(names[i]) == plain || has_underscores_for_signs(name, names[i]))
+      alike.push_back(i);
   }
   return exact.empty() ? alike : exact;
 }
@@ -107,11 +117,12 @@ bool is_unit(std::string_view cell) {
 
 bool is_prose(const Cells& words) {
   for (std::size_t i = 0; i < words.size(); ++i) {
-    if (words[i].ends_with(':') || words[i] == "-" || words[i].find('=') != kNone) return true;
-    // In `bx by bz` and `in out`, these words are names.
-    const bool is_inside =
-        i > 0 && i + 1 < words.size() && std::max(words[i - 1].size(), words[i + 1].size()) > 2;
-    if (is_inside && is_among(words[i], "the of and for with by in is are per versus against"))
+    if (words[i].ends_with(':') || words[i] == "-" || words[i].ends_with('=')) return true;
+    // Among very short names, or in `bx by` and `in out`, these words are names too.
+    const bool is_inside = i > 0 && i + 1 < words.size() &&
+                           std::max(words[i - 1].size(), words[i + 1].size()) > 2 &&
+                           !is_among(words[i - 1], "bx") && !is_among(words[i + 1], "out");
+    if (is_inside && is_among(words[i], "the of and for with by in is are versus against"))
       return true;
   }
   return false;

@@ -60,7 +60,7 @@ bool is_title(std::string line, const TableLayout& layout) {
 bool is_rule(std::string_view line, const TableLayout& layout, bool is_above_a_title) {
   Cells cells;
   split_cells(line, layout.separator, cells);
-  return line.find_first_not_of("-=_*~+ \t,;|") == kNone &&
+  return line.find_first_not_of("-=_*~+!/ \t,;|") == kNone &&
          (is_above_a_title || !layout.fits(cells));
 }
 
@@ -88,6 +88,15 @@ std::size_t account_for_titles(TopLines& top, std::size_t numbers, TableLayout& 
     if (!layout.is_width_settled) first_row = numbers;
   }
   return first_row;
+}
+
+/// pandas writes one header. Between spaces, a title's words could pass for names.
+bool is_below_names(TopLines& top, std::size_t index, const TableLayout& layout) {
+  if (index == 0 || (layout.separator == ' ' && layout.width > 1)) return false;
+  const std::string_view above = uncommented(top.at(index - 1)->text);
+  const Cells names = names_in(above, layout.separator);
+  return names.size() == layout.width && std::ranges::all_of(names, is_word) &&
+         !is_prose(names_in(above, ' '));
 }
 
 bool counts_up(const Cells& cells, double first) {
@@ -172,8 +181,9 @@ TableCursor::Place find_numbers(TopLines& top, TableLayout& layout) {
         fmt::format("line {} seems to number the columns, as pandas does. Save the table with "
                     "header=False, index=False; or if it is a row, add :header=none to the path",
                     first.number()));
-  if (const auto lines = top.sample_from(index);
-      lines.size() > 1 && may_number_the_columns(lines, layout.separator))
+  if (const auto lines = top.sample_from(index); lines.size() > 1 &&
+                                                 !is_below_names(top, index, layout) &&
+                                                 may_number_the_columns(lines, layout.separator))
     throw Malformed(
         fmt::format("line {} may be a row, or may number the columns, as pandas does. Add "
                     ":header=none to the path if it is a row, and otherwise :header=numbers",
