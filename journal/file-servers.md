@@ -10,7 +10,7 @@ From nfs(5) and the client's behaviour in that guest:
 1. **Close-to-open.** A reader is sure of another machine's bytes only if it opens the file after the writer has closed or synced it, and has no other descriptor of it open.
 2. A small write to a page that is wholly cached may be extended to the whole page. So two machines that write into one page can undo each other.
 3. `O_APPEND` is not atomic between machines.
-4. A name that was looked up and not found may stay absent for up to a minute, until its directory is opened again.
+4. A name that was looked up and not found may stay absent for up to a minute, until its directory is opened again. One that was found may lead to the old file for as long ([names on NFS](fresh-names.md)).
 5. A file that another machine has replaced or removed gives `ESTALE`.
 6. Locks need `lockd` or NFS 4. With `nolock` they hold only on one machine.
 

@@ -11,6 +11,6 @@ Naming the index by its absolute path too would serve a copy on the same machine
 pieces that its first place lacks. The copying itself can be made to fail only by an attribute that cannot be read, on which every tool that lists attributes would fail too.
 [A copy beside the folder](dataset_copied_out_of_its_pieces_file_is_nan.md) has been mended.
 
-**Test.** `test_a_dataset_that_is_copied_away_from_its_pieces_reads_as_any_virtual_one_does` in `tests/files/test_pieces.py` shows the same with h5py alone. `docs/files.md` states the limit.
+**Test.** `test_a_dataset_that_is_copied_away_from_its_pieces_reads_as_any_virtual_one_does` in `tests/files/test_pieces.py` shows the same with h5py alone. `tests/files/test_limits_of_formats.py` has it as expected to fail, and `docs/files.md` states the limit.
 
 **Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

@@ -11,6 +11,6 @@ so that a frozen worker is not taken for such a program. A writer without locks 
 
 **Closed by** [writing once](../write-once.md). Where a writer would not show, the old file is kept under a visible name. What remains is a writer without locks that opens the job's own last file on a file server, which would ruin it beside any other HDF5 writer too.
 
-**Test.** `test_another_users_file_is_kept_since_a_writer_whose_locking_is_off_would_not_show` in `tests/files/test_replacing.py`.
+**Test.** `test_another_users_file_is_kept_since_a_writer_whose_locking_is_off_would_not_show` in `tests/files/test_replacing.py`. What remains is expected to fail in `tests/files/test_limits_of_formats.py`. Keeping every old version would cure it, at the price of a copy of the file for each merge.
 
 **Found by** a tester of clients and connectors.

@@ -32,7 +32,7 @@ struct FileToRead {
   bool is_input = true;  // If not, the job wrote it.
   std::string called;    // As in job::Input.
   std::string asked;     // The path that the program gave, if the job wrote it.
-  TESSEL_FIELDS(location, is_input, called, asked)
+  TESSEL_FIELDS(location, location.other_inputs, is_input, called, asked)
 };
 
 /// For rank 0. A path means the file that the program wrote there, if it has, and otherwise an

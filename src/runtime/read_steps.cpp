@@ -119,8 +119,6 @@ FileToRead file_to_read(Worker& worker, const plan::File& file) {
                               [&] { return encoding::encode(choose_file(worker, file)); });
   });
   FileToRead chosen = encoding::decode<FileToRead>(bytes).value();
-  for (const plan::Read* read : plan::reads_of(worker.plan))
-    chosen.location.note_input(read->file.name.empty() ? read->file.subject : read->file.name);
   if (chosen.is_input || is_for_lines(file)) return chosen;
   dense::together(worker.team, [&] {
     if (status_if_present(chosen.location.path)) return;
@@ -143,7 +141,11 @@ FileToRead choose_file(Worker& worker, const plan::File& file) {
       worker.written.meant_by(has_path ? output_location(worker, file) : as_input, as_input);
   if (meant.write == 0) {
     worker.written.note_input(as_input);
-    return {as_input, true, files::bound_input(worker.job.bindings, file.name) ? "" : file.name};
+    FileToRead chosen{as_input, true,
+                      files::bound_input(worker.job.bindings, file.name) ? "" : file.name};
+    for (const plan::Read* read : plan::reads_of(worker.plan))
+      chosen.location.note_input(read->file.name.empty() ? read->file.subject : read->file.name);
+    return chosen;
   }
   const std::string& path = meant.location.path;
   if (is_for_lines(file)) return {meant.location, false, "", path};  // `lines` refuses it.

@@ -4,6 +4,7 @@ import ctypes
 import os
 import random
 import re
+import sys
 
 import h5py
 import netCDF4
@@ -12,7 +13,7 @@ import pytest
 from machines import Machines
 from test_changed_files import build_library
 
-from support import wait_until
+from support import ROOT, TESSEL, wait_until
 
 WAYS = pytest.mark.parametrize("way", [["--interpret"], ["-n", 2], ["--simulate-machines", 2]], ids=str)
 LOOPS = pytest.mark.parametrize("loop", ["for", "each"])
@@ -127,6 +128,17 @@ def test_a_finished_job_goes_on_although_its_output_lies_beside_its_table(tessel
     for n in 60, 100:
         assert tessel("run", program, "--simulate-machines", 2, "--job", "job", "--set", f"n={n}").stdout == f"{2 * n + 2}\n"
     tessel("clean", "job")
+
+
+def test_a_resident_job_sees_that_its_caller_has_removed_an_output(tessel):
+    caller = tessel.write("""import os, tessel
+with tessel.Job('fn make() { write 1 to "t.npy" }\\nfn count() = size(glob("*.npy")) + int(exists("t.npy"))', processes=2) as job:
+    job.make()
+    print(job.count())
+    os.remove("t.npy")
+    print(job.count())""", "caller.py")
+    run = tessel.start_other(sys.executable, "-B", caller, env={"PYTHONPATH": str(ROOT / "python"), "TESSEL": str(TESSEL)})
+    assert run.wait().stdout == "2\n0\n"
 
 
 def test_a_link_is_seen_in_a_file_of_any_name(tessel, tmp_path):

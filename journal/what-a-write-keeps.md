@@ -1,0 +1,25 @@
+# What a write keeps of the file that it replaces
+
+## The problem
+Only HDF5 outputs looked at the old file. A search found four ways to lose data with status 0, and five false statements in what was written.
+
+## The rule
+A write keeps all else that the file held, and states nothing false. If it cannot, it is refused.
+
+## The options
+None but the chosen ones was built, so there are no figures.
+
+| Question | Options | Choice |
+|---|---|---|
+| An archive from `numpy.savez` | Merge, as for HDF5; or refuse | Refuse. Merging needs dense members, names in the list of writes, and a hash for each member. That is a new output format |
+| Who keeps SEG-Y's headers? | The publisher, which always sees the old file; or the first worker | The worker. The staged file is then the published one, so its hash and reading back need no change. The publisher refuses if the workers could not see the old file |
+| A table's other columns | Keep them row by row; or refuse | Refuse, since nothing says that the rows are still the same picks. Only if the job has read the file: a rerun with fewer fields must be able to replace its own old output |
+| Does an integer outside NetCDF's valid range mean "missing"? | Always; never; or by the old cell | By the old cell. "Always" hides new values, and "never" turns gaps into data |
+
+## Where it is checked
+`files/old_contents.h` is called before the work for paths that the top level spells out, by each draft, and by the publisher.
+
+## What went wrong
+A worker now opens the old file while a publisher may replace it, which on NFS makes the handle stale. An existing test caught that. The look is repeated, and is left out for a file that the job itself has put there.
+
+A merge first makes room for a dataset, and may fill it later. That destroyed the old integers before they could be compared, so integers now bring their values to both steps.

@@ -1,0 +1,58 @@
+"""Open bugs that rest on what a format or its library can say. Each has a file in journal/bugs."""
+
+import h5py
+import netCDF4
+import numpy as np
+import pytest
+from machines import PACER, Pace
+from test_changed_files import build_library
+
+ON_NFS = """#include <sys/vfs.h>
+int fstatfs(int file, struct statfs* system) { return *system = (struct statfs){.f_type = 0x6969}, 0; }"""
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="hdf5_writer_without_locks_loses_its_work")
+def test_a_writer_without_locks_may_add_to_the_jobs_own_file_on_a_file_server(tessel, tmp_path):
+    build_library(tmp_path / "pacer.so", PACER)
+    build_library(tmp_path / "nfs.so", ON_NFS)
+    (pace := Pace(tmp_path / "pace")).hold(0)
+    program = tessel.write(f'extern fn held(k: int) -> int from "{tmp_path}/pacer.so"\nwrite 1 to "m.h5:a"\nwrite held(0) to "m.h5:b"')
+    run = tessel.start("run", program, "-n", 1, env={"PACE": str(pace.folder), "LD_PRELOAD": str(tmp_path / "nfs.so"), "ASAN_OPTIONS": "verify_asan_link_order=0"})
+    pace.wait_for(0)
+    with open(tmp_path / "m.h5", "r+b") as opened:
+        pace.release(0)
+        run.wait()
+        with h5py.File(opened, "r+") as file:
+            file["late"] = 2
+    found = {}
+    for path in tmp_path.glob("*.h5"):
+        with h5py.File(path) as file:
+            found.update({name: file[name][()] for name in file})
+    assert found["late"] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="copy_without_its_folder_of_pieces_is_nan")
+def test_a_dataset_that_is_copied_away_from_its_pieces_cannot_be_read(tessel, tmp_path):
+    tessel("run", tessel.write("var model: [0..200000] f64 = 1\noutput model"), "-n", 2, "--pieces", "--output", "out")
+    with h5py.File(tmp_path / "out/model.h5") as file, h5py.File(tmp_path / "copy.h5", "w") as copy:
+        file.copy("model", copy)
+    with h5py.File(tmp_path / "copy.h5") as copy, pytest.raises(OSError):
+        copy["model"][0]
+
+
+@pytest.mark.xfail(strict=True, reason="npz_and_mtx_outputs_lose_the_sign_of_zero")
+@pytest.mark.parametrize("name", ["b.npz", "b.mtx"])
+def test_a_negative_zero_reads_back_from_a_list_of_entries(tessel, tmp_path, name):
+    np.save(tmp_path / "a.npy", [[-0.0, 1]])
+    tessel("run", tessel.write(f'input a: [0..1, 0..2] f64\nwrite a to "{name}"\nread a from "{name}"\noutput b = a'), "--interpret")
+    assert np.signbit(np.load(tmp_path / "b.npy")[0, 0])
+
+
+@pytest.mark.xfail(strict=True, reason="grown_netcdf_dimension_is_read_at_its_old_length")
+def test_a_variable_is_as_long_as_the_dimension_that_the_job_has_grown(tessel, tmp_path):
+    with netCDF4.Dataset(tmp_path / "m.nc", "w") as file:
+        file.createDimension("t", None)
+        for name in "ab":
+            file.createVariable(name, "f8", ["t"])[:] = [1, 2]
+    program = tessel.write('let a: [0..4] f64 = 9\nwrite a to "m.nc"\ninput b: [0..?] f64 from "m.nc"\nprint size(b)')
+    assert tessel("run", program, "-n", 1).stdout == "4\n"
