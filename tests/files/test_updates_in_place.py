@@ -6,6 +6,7 @@ import h5py
 import netCDF4
 import numpy as np
 import pytest
+import scipy.io
 import scipy.sparse
 import segyio
 from copying import copy, refusal
@@ -94,7 +95,12 @@ def make_table(path, values, chance):
     return lambda: (np.loadtxt(path, delimiter=",", skiprows=len(header[:1])), path.read_text()[: len(header)])
 
 
-MAKERS = {"sgy": make_segy, "h5": make_hdf5, "nc": make_netcdf, "npz": make_npz, "npy": make_npy, "csv": make_table}
+def make_matrix_market(path, values, chance):
+    scipy.io.mmwrite(path, chance.choice([values, scipy.sparse.coo_matrix(values)]), comment="rays of May\nin km")
+    return lambda: (scipy.sparse.coo_matrix(scipy.io.mmread(path)).toarray(), path.read_text().splitlines()[1:3])
+
+
+MAKERS = {"mtx": make_matrix_market, "sgy": make_segy, "h5": make_hdf5, "nc": make_netcdf, "npz": make_npz, "npy": make_npy, "csv": make_table}
 
 
 @pytest.mark.parametrize("ending", MAKERS)

@@ -98,8 +98,8 @@ def test_glob_passes_over_tessels_own_files_unless_it_names_them(tessel, tmp_pat
         (tmp_path / name).mkdir()
     for name in "shot.h5", "shot.replaced-0123abcd.h5":
         (tmp_path / name).touch()
-    program = tessel.write('print size(glob("*/")), size(glob("shot*.h5")), size(glob("*.replaced-*"))')
-    for options in [], ["--job", "mine"]:
+    program = tessel.write('print size(glob("*/")), size(glob("shot*.h5")), size(glob("*.replaced-*"))\noutput total = 1')
+    for options in [], ["--job", "jobs/mine", "--output", "results"]:
         assert tessel("run", program, "--simulate-machines", 2, *options).stdout == "1 1 1\n"
 
 
@@ -112,7 +112,7 @@ def test_an_old_file_that_is_not_kept_never_shows(tessel, tmp_path):
         assert set(re.findall(rb"\0(all[^\0]*)", watch.read(1 << 16))) == {b"all.h5"}
 
 
-@pytest.mark.parametrize("ending, is_edited", [("output model", False), ("output model", True), ("", True)])
+@pytest.mark.parametrize("ending, is_edited", [("output model", False), ('write model to "model.npy"', False), ("output model", True), ("", True)])
 def test_a_table_gives_way_only_to_a_file_that_may_have_been_made_from_it(tessel, tmp_path, ending, is_edited):
     (tmp_path / "model.csv").write_text("5\n")
     np.save(tmp_path / "model.npy", [1.0])

@@ -72,8 +72,15 @@ bool is_tessels_own(const fs::directory_entry& entry, const std::string& step) {
     if (matches(pattern, name)) return step.find(mark) == std::string::npos;
   for (const char* hidden : {".tessel-*", ".*.turn", ".*partial-*"})
     if (matches(hidden, name)) return true;
-  std::error_code ignored;  // A job's directory, under any name.
-  return entry.is_directory(ignored) && fs::exists(entry.path() / "job.facts", ignored);
+  std::error_code ignored;
+  if (!entry.is_directory(ignored)) return false;
+  if (fs::exists(entry.path() / "job.facts", ignored)) return true;  // A job's directory.
+  // So is a folder that was made only to hold such, as `--output` is until the first write.
+  const fs::directory_iterator end;
+  fs::directory_iterator inner(entry.path(), ignored);
+  if (inner == end) return false;
+  while (inner != end && is_tessels_own(*inner, "")) inner.increment(ignored);
+  return inner == end && !ignored;
 }
 
 Names entries_matching(const fs::path& folder, const std::string& step) {

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/files/entry_batch.h"
+#include "base/files/lines.h"
 #include "base/files/matrix_market.h"
 #include "base/files/npy.h"
 #include "base/files/zip_archive.h"
@@ -53,9 +54,15 @@ void SparseDraft::copy_to_npz(const std::string& draft, const std::string& path)
   write_archive(path, members, draft);
 }
 
-void SparseDraft::copy_to_matrix_market(const FileDescriptor& draft,
-                                        const FileDescriptor& out) const {
-  out.write(matrix_market_header(array_, entries_));
+void SparseDraft::copy_to_matrix_market(const FileDescriptor& draft, const FileDescriptor& out,
+                                        ByteSource* old) const {
+  std::string header = matrix_market_header(array_, entries_), comments;
+  if (old) {
+    LineReader lines(*old, 0);
+    lines.next();
+    for (auto line = lines.next(); line.starts_with('%'); line = lines.next()) comments += line;
+  }
+  out.write(header.insert(header.find('\n') + 1, comments));
   EntryBatch batch(array_.element);
   for (std::int64_t first = 0; first < entries_; first += EntryBatch::kMost) {
     const std::size_t count = std::min(EntryBatch::kMost, entries_ - first);

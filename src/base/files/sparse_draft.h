@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "base/files/shapes.h"
+#include "base/files/source.h"
 
 namespace tessel::files {
 
@@ -18,7 +19,9 @@ class SparseDraft {
 
   /// These stream the finished draft into the real format, on one process, in bounded memory.
   void copy_to_npz(const std::string& draft, const std::string& path) const;
-  void copy_to_matrix_market(const FileDescriptor& draft, const FileDescriptor& out) const;
+  /// It keeps the comments of the file that it updates, if there is one.
+  void copy_to_matrix_market(const FileDescriptor& draft, const FileDescriptor& out,
+                             ByteSource* old) const;
 
  private:
   struct Column {

@@ -14,6 +14,7 @@
 #include "base/files/raw.h"
 #include "base/files/reader.h"
 #include "base/files/segy_writer.h"
+#include "base/files/signatures.h"
 #include "base/files/sparse_draft.h"
 #include "base/files/table_writer.h"
 #include "base/files/temporary.h"
@@ -132,17 +133,19 @@ void Draft::publish() {
   if (!lists_entries(format) && format != Format::table) return file_->publish();
   const FileDescriptor entries = open_draft(file_->path(), O_RDONLY);
   Temporary finished(options_.instead, temporary_options(location_, options_));
-  const auto make_table = [&](ByteSource* old) {
-    copy_to_table(array_, separator_for(location_), entries, finished.file(), old);
+  const auto finish = [&](ByteSource* old) {
+    if (format == Format::table)
+      copy_to_table(array_, separator_for(location_), entries, finished.file(), old);
+    else if (format == Format::npz)
+      SparseDraft(array_, address_.entries).copy_to_npz(path_to(entries), finished.path());
+    else
+      SparseDraft(array_, address_.entries).copy_to_matrix_market(entries, finished.file(), old);
   };
-  if (format == Format::table && options_.is_update && options_.old && open_old(*options_.old))
-    read_text(*options_.old, [&](ByteSource& old) { make_table(&old); });
-  else if (format == Format::table)
-    make_table(nullptr);
-  else if (format == Format::npz)
-    SparseDraft(array_, address_.entries).copy_to_npz(path_to(entries), finished.path());
+  if (options_.is_update && options_.old && open_old(*options_.old) &&
+      format_of_input(*options_.old) == format)
+    read_text(*options_.old, [&](ByteSource& old) { finish(&old); });
   else
-    SparseDraft(array_, address_.entries).copy_to_matrix_market(entries, finished.file());
+    finish(nullptr);
   finished.publish();
 }
 

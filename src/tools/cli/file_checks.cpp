@@ -114,6 +114,13 @@ std::set<std::string> paths_of_input(const tree::File& file, const tree::Program
   return paths;
 }
 
+/// Nothing if a value is part of its path.
+std::optional<files::Location> known_output(const tree::File& file, const job::Job& job) {
+  if (!file.name.empty()) return files::place_output(file.name, job.output_directory, job.bindings);
+  if (file.path.size() != 1 || file.path[0].value) return std::nullopt;
+  return files::for_array(files::locate(file.path[0].literal, job.output_directory), file.subject);
+}
+
 /// `--bind model=start.npy --output results` asks for the output in two places.
 void require_clear_bindings(const tree::Program& program, const job::Job& job) {
   const auto is_in_output_directory = [&](const std::string& path) {
@@ -137,15 +144,16 @@ void require_clear_bindings(const tree::Program& program, const job::Job& job) {
 /// A table gives way to a file that was converted from it. A file that is older than the table was
 /// not, and nor was the program's own output.
 void require_no_hidden_inputs(const tree::Program& program, const job::Job& job) {
-  const std::set<std::string> outputs = names_of<tree::Write>(program);
+  std::set<std::string> outputs;
+  tree::for_each_node<tree::Write>(program, [&](const tree::Write& write, Span) {
+    if (const auto output = known_output(write.file, job))
+      outputs.insert(files::entry_of(output->path));
+  });
   for (const std::string& name : names_of<tree::Read>(program)) {
     if (files::bound_input(job.bindings, name)) continue;
     const std::vector<std::string> found = files::files_named(name, job.input_directory);
     if (found.size() != 1) continue;
-    const bool is_output =
-        outputs.contains(name) &&
-        files::entry_of(found[0]) ==
-            files::entry_of(files::place_output(name, job.output_directory, job.bindings).path);
+    const bool is_output = outputs.contains(files::entry_of(found[0]));
     for (const std::string& hidden : files::lesser_files_named(name, job.input_directory)) {
       std::error_code ignored;
       const bool is_older = std::filesystem::last_write_time(found[0], ignored) <
@@ -174,13 +182,12 @@ void require_a_place_for_each_output(const tree::Program& program, const job::Jo
   }
   for (const tree::Stmt& statement : program.main) {
     const auto* write = std::get_if<tree::Write>(&statement.node);
-    if (!write || write->file.path.size() != 1 || write->file.path[0].value) continue;
-    const files::Location output = files::for_array(
-        files::locate(write->file.path[0].literal, job.output_directory), write->file.subject);
-    if (files::format_of(output) != files::Format::npz) continue;
-    tree::for_each_node<tree::Write>(program, [&](const tree::Write& other, Span) {
-      if (other.file.path.size() == 1 && other.file.path[0].literal == write->file.path[0].literal)
-        files::expect_one_array_in_npz(files::for_array(output, other.file.subject), output.name);
+    const auto output = write ? known_output(write->file, job) : std::nullopt;
+    if (!output || files::format_of(*output) != files::Format::npz) continue;
+    tree::for_each_node<tree::Write>(program, [&](const tree::Write& another, Span) {
+      const auto other = known_output(another.file, job);
+      if (other && files::entry_of(other->path) == files::entry_of(output->path))
+        files::expect_one_array_in_npz(*other, output->name);
     });
   }
 }
@@ -227,16 +234,12 @@ void require_replaceable_outputs(const tree::Program& program, const job::Job& j
       for (const std::string& path : paths_of_input(read->file, program, job))
         inputs.insert(files::entry_of(path));
     const auto* write = std::get_if<tree::Write>(&statement.node);
-    if (!write) continue;
-    const tree::File& file = write->file;
-    const bool is_named = !file.name.empty();
-    if (!is_named && (file.path.size() != 1 || file.path[0].value)) continue;
-    const files::Location output =
-        is_named ? files::place_output(file.name, job.output_directory, job.bindings)
-                 : files::locate(file.path[0].literal, job.output_directory);
+    const auto known = write ? known_output(write->file, job) : std::nullopt;
+    if (!known) continue;
+    const files::Location& output = *known;
     const tree::Array& array = program.arrays[write->array];
     files::expect_format_to_hold(output, array.element, array.rank);
-    if (!is_named || !job.pieces) files::expect_allowed_output(output.path);
+    if (write->file.name.empty() || !job.pieces) files::expect_allowed_output(output.path);
     files::expect_no_other_arrays(output, {output.path});
     if (inputs.contains(files::entry_of(output.path)) && !array.element.field_names.empty() &&
         files::format_of(output) != files::Format::hdf5)
