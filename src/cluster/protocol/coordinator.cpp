@@ -76,7 +76,7 @@ std::optional<Outcome> Coordinator::ended() const {
 std::optional<Unheard> Coordinator::unheard() const {
   if (!clients_.empty() || is_over() || clients_.generation() == 0) return std::nullopt;
   const auto* phase = std::get_if<Leading>(&phase_);
-  return Unheard{{clients_.saved(), 0, clients_.generation()},
+  return Unheard{{clients_.saved(), 0, clients_.generation(), clients_.witnessed().interim},
                  phase && phase->leader.computing() ? phase->muster : Muster{}};
 }
 
@@ -176,12 +176,12 @@ bool Coordinator::is_overtaken(const Memory& memory) const {
           [&](const Preparing&) { return has_promised_another; },
           [&](const Leading& phase) {
             const bool knows_later_save = witnessed.generation == clients_.generation() &&
-                                          witnessed.iteration > clients_.saved();
+                                          witnessed.point() > clients_.witnessed().point();
             // An old disk has let a rival begin, and the client has sided with that.
             const Record& record = phase.leader.record();
             const bool has_rival = memory.vote.accepted > epoch_ ||
                                    (knows_later_save && witnessed.generation == record.generation &&
-                                    witnessed.iteration > record.checkpoint.iteration);
+                                    witnessed.point() > record.checkpoint.point());
             return witnessed.generation > record.generation || has_rival ||
                    (phase.leader.awaits_client() && (has_promised_another || knows_later_save));
           },

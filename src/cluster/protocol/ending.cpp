@@ -138,8 +138,7 @@ void Coordinator::conclude(Halting& phase) {
 bool Coordinator::has_latest_record() const {
   const Witness& known = clients_.witnessed();
   return record_ && record_->epoch >= accepted_by_client_ && record_->epoch.number >= known.epoch &&
-         (record_->generation > known.generation ||
-          record_->checkpoint.iteration >= known.iteration);
+         (record_->generation > known.generation || record_->checkpoint.point() >= known.point());
 }
 
 /// Whether no epoch can begin now without a client. A machine with an erased disk has no say.

@@ -127,9 +127,10 @@ void Leader::release(const Report& recorded) {
   committing_.reset();
   replicator_.note_saved();
   saved_ = recorded.point;
-  clients_.tell_saved({saved_->iteration, roster().epoch.number, record().generation});
   // Members may need many saves a second, so those within one iteration are told once a period.
   const bool is_due = since_announcement_ >= job_.save_period_s * ticks::second;
+  clients_.tell_saved({saved_->iteration, roster().epoch.number, record().generation,
+                       is_due || last_commit_ ? saved_->interim : 0});
   if (is_due && saved_->iteration == gate_.saved && saved_->interim > gate_.saved_interim)
     clients_.tell({.kind = Event::Kind::saved, .iteration = saved_->iteration, .is_interim = true});
   if (is_due || saved_->iteration > gate_.saved) since_announcement_ = 0;

@@ -20,15 +20,22 @@ struct Witness {
   std::int64_t iteration = 0;
   std::uint32_t epoch = 0;       // A resumed epoch saves the same iteration again.
   std::uint32_t generation = 0;  // What an earlier one saved has been given up.
+  std::int64_t interim = 0;      // As in job::Point. Only those that are announced count.
 
+  job::Point point() const { return {iteration, interim}; }
   void include(const Witness& other) {
     if (other.generation > generation) *this = other;
     if (other.generation < generation) return;
-    iteration = std::max(iteration, other.iteration);
+    if (other.point() > point()) *this = {other.iteration, epoch, generation, other.interim};
     epoch = std::max(epoch, other.epoch);
   }
   bool operator==(const Witness&) const = default;
-  TESSEL_FIELDS(iteration, epoch, generation)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    job::Point stored = point();
+    archive(stored, epoch, generation);
+    if (stored != point()) *this = {stored.iteration, epoch, generation, stored.interim};
+  }
 };
 
 /// What `--accept-older` allows. It lasts until the job computes again.
