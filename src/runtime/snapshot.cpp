@@ -460,7 +460,8 @@ Restored restore(Worker& worker, std::span<const job::SavedImage> images, Aim ai
   UnreadInputs unread;
   for (const SavedInstance& saved : control.instances) {
     if (aim == Aim::read && saved.file)
-      unread[worker.instances.all().at(saved.serial)] = {*saved.file, [&worker, images, saved] { ValueLoader(worker, images, saved).load(); }};
+      unread[worker.instances.all().at(saved.serial)] = {
+          *saved.file, [&worker, images, saved] { ValueLoader(worker, images, saved).load(); }};
     else
       ValueLoader(worker, images, saved).load();
   }

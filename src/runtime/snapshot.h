@@ -26,8 +26,8 @@ struct UnreadInput : files::Location {
   std::function<void()> load;  // From the checkpoint's copy, or else from the file. Collective.
 };
 
-/// Like `restore`, but only as far as the variables go. The arrays that are still as they were read get
-/// no values, and are returned.
+/// Like `restore`, but only as far as the variables go. The arrays that are still as they were read
+/// get no values, and are returned.
 using UnreadInputs = std::map<const Instance*, UnreadInput>;
 UnreadInputs restore_for_export(Worker& worker, std::span<const job::SavedImage> images);
 

@@ -18,7 +18,7 @@ PLANTED = {
     "so does one to which the client changes": ("choice.cpp", "changes_sides || ", "", "resumed from"),
     "an epoch leaps without a client": ("choice.cpp", "kLeap / 2", "kLeap * 100", "resumed from"),
     "a leader ignores a later save": (
-        "coordinator.cpp", "witnessed.iteration > record.checkpoint.iteration", "false", "an announced save was given up"),
+        "coordinator.cpp", "witnessed.point() > record.checkpoint.point()", "false", "an announced save was given up"),
     "a leader ignores the client's vote for a rival": (
         "coordinator.cpp", "memory.vote.accepted > epoch_", "false", "the client disowns the machines"),
 }

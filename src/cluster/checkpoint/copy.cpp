@@ -251,7 +251,8 @@ void CopyWriter::take_over(const std::filesystem::path& earlier_name) {
   }
 }
 
-std::shared_ptr<CopyWriter> CopyWriter::for_mending(const std::filesystem::path& file, std::span<const std::filesystem::path> other_disks) {
+std::shared_ptr<CopyWriter> CopyWriter::for_mending(
+    const std::filesystem::path& file, std::span<const std::filesystem::path> other_disks) {
   const std::size_t disks = files_of_copy(file).size();
   if (disks > 1 + other_disks.size()) return nullptr;
   auto copy = std::make_shared<CopyWriter>(file, other_disks.first(disks - 1));

@@ -92,9 +92,10 @@ class CopyWriter {
   /// are still those, since a writer would otherwise begin an empty one.
   void take_over(const std::filesystem::path& earlier_name);
 
-  /// Opens the files of an earlier node's copy, only so that `mend` can write them anew. Null if any
-  /// is missing, or is not on this node's disks. May throw a WorldError.
-  static std::shared_ptr<CopyWriter> for_mending(const std::filesystem::path& file, std::span<const std::filesystem::path> other_disks);
+  /// Opens the files of an earlier node's copy, only so that `mend` can write them anew. Null if
+  /// any is missing, or is not on this node's disks. May throw a WorldError.
+  static std::shared_ptr<CopyWriter> for_mending(
+      const std::filesystem::path& file, std::span<const std::filesystem::path> other_disks);
 
   /// Claims so much of the disks for this copy, while `point` is being written. Throws a
   /// WorldError if they lack it. `bytes` is asked anew at each step, since making room lowers it.

@@ -10,7 +10,8 @@ namespace tessel::node {
 /// The job may wait long for other machines before it uses them, and they are old already.
 void Disk::open_earlier_copies() try {
   for (const checkpoint::CopyName& name : checkpoint::copies_in(store_.directory()))
-    if (auto copy = checkpoint::CopyWriter::for_mending(store_.directory() / name.file_name(), copies_->other_disks))
+    if (auto copy = checkpoint::CopyWriter::for_mending(store_.directory() / name.file_name(),
+                                                        copies_->other_disks))
       copies_->open.keep(name.epoch, std::move(copy));
 } catch (const WorldError&) {
   return;  // The first write tells of a broken disk.

@@ -6,8 +6,8 @@
 #include "comm/collectives/setup.h"
 #include "front/tree/members.h"
 #include "runtime/executor.h"
-#include "runtime/members/save_watch.h"
 #include "runtime/members/changes.h"
+#include "runtime/members/save_watch.h"
 #include "runtime/snapshot.h"
 
 namespace tessel::runtime::members {
