@@ -4,7 +4,7 @@
 
 **Cause.** The reader knew only its own array's name.
 
-**Fix.** It gets the names of all that the program reads, and refuses such a stand-in. They are not encoded with the `Location`, since that is a part of a stored checkpoint. Ending all stand-ins would be simpler, but would refuse every GMT grid, whose variable is `z`. A member of an `each` is given the names that its own plan reads.
+**Fix.** It gets the names of all that the program reads, and refuses such a stand-in. They are not encoded with the `Location`, since that is a part of a stored checkpoint. Ending all stand-ins would be simpler, but would refuse every GMT grid, whose variable is `z`. At first a member of an `each` knew only its own inputs; it now gets the names from the job.
 
 **Cost.** Where that was meant, the dataset must be named.
 

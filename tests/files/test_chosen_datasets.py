@@ -93,3 +93,10 @@ def test_the_declaration_tells_a_record_of_r_and_i_from_a_complex_number(tmp_pat
     assert read(f"{tmp_path}/a.h5:turn", [None], "c128").tolist() == [6371 + 20j]
     assert read(f"{tmp_path}/a.h5:turn", [None], {"i": "f64", "r": "f64"}).tolist() == [(20, 6371)]
     assert read(f"{tmp_path}/a.h5:ray", [None], {"n": "int", "turn": {"r": "f64", "i": "f64"}}).tolist() == [(7, (6371, 20))]
+
+
+def test_a_member_knows_the_inputs_of_the_top_level(tessel):
+    for name in "vp", "vs":
+        SAVERS["nc4"](tessel.directory / f"{name}.nc", "vp", [6.0])
+    program = tessel.write('input vp: [0..1] f64\neach k in 0..2 { input vs: [0..1] f64 from "vs.nc"; print vs }\nprint vp')
+    assert "vs.nc:vp" in tessel("run", program, "-n", 2, status=1).stderr
