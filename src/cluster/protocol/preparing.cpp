@@ -86,6 +86,9 @@ bool Coordinator::expects_absentees() const {
 Circumstances Coordinator::circumstances() const {
   const Ticks quiet = now_ - arrivals_.last;
   const auto is_recent = [&](auto& refusal) { return now_ - refusal.second < ticks::recent; };
+  // If the same machines are all back, no later save can lie out of reach.
+  Muster present{muster_.epoch};
+  for (const auto& [peer, follower] : followers_) present.add(follower.profile);
   const auto can_note = [](auto& one) { return one.second.profile.shares_directory; };
   return {
       .epoch = epoch_,
@@ -100,8 +103,8 @@ Circumstances Coordinator::circumstances() const {
                                ticks::first_arrivals(arrivals_.last_of_first_wave),
       .damaged = damaged_,
       .is_contested = quiet < ticks::refusals && std::ranges::any_of(arrivals_.refusals, is_recent),
-      .has_missed_saves =
-          !client_has_seen_work_ && !ceiling_ && !std::ranges::all_of(followers_, can_note)};
+      .has_missed_saves = !client_has_seen_work_ && !ceiling_ && present != muster_ &&
+                          !std::ranges::all_of(followers_, can_note)};
 }
 
 /// A slow machine is better than one that may stop the job altogether. A first trouble may be
