@@ -8,6 +8,6 @@
 
 **Cost.** It is measured there.
 
-**Test.** That test, in `tests/launch/test_export.py`, unchanged.
+**Test.** That test, in `tests/launch/test_export.py`, unchanged. It then passed 24 times of 24.
 
 **Found by** repeating the suite at 074b70fd.

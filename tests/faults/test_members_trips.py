@@ -4,6 +4,7 @@ import os
 import random
 import signal
 from collections import Counter
+from pathlib import Path
 
 import pytest
 
@@ -65,20 +66,41 @@ def test_a_failure_repeats_at_most_fifty_trips_of_a_member_and_fifty_members(tes
     assert trips <= 50 and members <= 50 + processes  # Each process may have been ending one.
 
 
-def test_a_members_history_that_was_saved_in_pieces_comes_back_whole(tessel):
-    program = write(tessel, """
-        var total: [0..4000] int
-        each s in 0..2 {
-          var history: [0..500, 0..4000] int
-          iterate k in 0..500 {
-            [i in 0..4000] history[k, i] = random_int(s, (k, i), 2^40)
-            assert (if s == 1 and k == 300 then strike(-1) else 0) == 0
-          }
-          [i in 0..4000] total += sum[k in 0..500](history[k, i])
+GROWING = """
+    region Line = [0..500]
+    var rows: [0..2, 0..2000, Line] int
+    each s in 0..2 {
+      var history: [0..2000, Line] int
+      var u: [Line] int
+      iterate k in 0..2000 {
+        [i in Line] { u = random_int(s, (k, i), 2^60); history[k, i] = u; rows[s, k, i] = u + 1 }
+        if k % 10 == 0 {
+          var wide: [0..10, Line] int
+          [(j, i) in [0..10, Line]] wide = u[i] * (j + 1)
+          write wide to "u{s}.npy"
+          print s, k
         }
-        print sum(total)""")
-    assert tessel("run", program, "-n", 2, *SAVED, env={"STRIKE": "1"}).stdout == tessel("run", program, "-n", 1).stdout
-    assert len(events_in(tessel.directory / "events", "resumed")) == 1
+        assert (if s == 1 and k == 1900 then visit(0) else if s == 1 and k == 1901 then hold(0) else 0) == 0
+      }
+      print sum(history)
+    }
+    output rows"""
+
+
+def test_what_a_member_piles_up_is_stored_about_once_and_comes_back_whole(tessel):
+    program = write(tessel, GROWING)
+    printed = tessel("run", program, "-n", 1, "--output", "calm").stdout
+    (tessel.directory / "visits").unlink()
+    hold, job = tessel.write("", "hold"), tessel.start("run", program, "-n", 2, "--output", "out", *SAVED)
+    wait_until(lambda: visits(tessel), "the second member's last trips")
+    machines = tessel.status("job")["machines"]
+    written = [int(Path(f"/proc/{one['pid']}/io").read_text().split("wchar:")[1].split()[0]) for one in machines]
+    os.kill(machines[1]["workers"][0]["pid"], signal.SIGKILL)
+    job.wait_for_event(tessel.directory / "events", "resumed")
+    hold.unlink()
+    assert (job.wait().stdout, files_in(tessel.directory / "out")) == (printed, files_in(tessel.directory / "calm"))
+    # Each member piles up three times 8 MB. Storing any one of those again at each of 76 saves would take 300 MB.
+    assert max(written) < 250e6, written
 
 
 SLOW_AFTER_QUICK = """

@@ -19,9 +19,32 @@ using namespace std::chrono_literals;
 constexpr auto kLongestBatch = 50ms;
 constexpr std::size_t kLargestBatchBytes = 8 << 20;
 
-/// The pieces of a tile's state that no snapshot has: the events, which only the first tile holds,
-/// and then the row of each outer array.
-constexpr std::uint64_t kEventsKey = std::uint64_t{1} << 63, kFirstRowKey = kEventsKey + 1;
+/// The pieces of a tile's state that no snapshot has. Runs of events, which only the first tile
+/// holds, have this key plus the number of their first. The extents of outer arrays' rows follow.
+constexpr std::uint64_t kEventsKey = std::uint64_t{2} << 62;
+
+std::uint64_t first_key_of_row(std::size_t array) {
+  return (std::uint64_t{3} << 62) + array * dense::Changes::kMostExtents;
+}
+
+auto pieces_between(const TileState& state, std::uint64_t first_key, std::uint64_t end_key) {
+  return std::ranges::subrange(state.lower_bound(first_key), state.lower_bound(end_key));
+}
+
+/// Events are only ever added, so a run that is long enough stays as it is. A run's version is the
+/// number after its last event's.
+void add_events(TileState& state, const TileState& last, const std::vector<Event>& events) {
+  const auto kLongRunBytes = threshold<std::size_t>(16 << 10, 64);
+  std::size_t first = 0;
+  for (const auto& [key, run] : pieces_between(last, kEventsKey, first_key_of_row(0))) {
+    if (run.bytes->size() < kLongRunBytes && run.version < events.size()) break;
+    state[key] = run;
+    first = run.version;
+  }
+  if (first == events.size()) return;
+  const std::vector<Event> run(events.begin() + std::ptrdiff_t(first), events.end());
+  state[kEventsKey + first] = {std::make_shared<std::string>(encoding::encode(run)), events.size()};
+}
 
 job::SavedImage image_of(TileId tile, const TileState& state) {
   job::SavedImage image{tile};
@@ -206,16 +229,20 @@ void MemberJob::resume(const Task& task) {
   std::vector<job::SavedImage> images;
   for (const auto& [tile, state] : *task.state) {
     images.push_back(image_of(TileId(tile), state));
-    if (tile == 0)
-      events_ = encoding::decode<std::vector<Event>>(*state.at(kEventsKey).bytes).value();
+    for (const auto& [key, run] : pieces_between(state, kEventsKey, first_key_of_row(0)))
+      std::ranges::move(encoding::decode<std::vector<Event>>(*run.bytes).value(),
+                        std::back_inserter(events_));
   }
   const files::Relocation moved = runtime::restore(engine_->worker, images);
   relocate(events_, moved);
   bind_arrays();
   const std::vector<Rows> fetched = fetch_rows(task.batch.first);
   for (std::size_t i = 0; i < arrays_.size(); ++i) {
-    std::map<int, std::string_view> rows;
-    for (const auto& [tile, state] : *task.state) rows[tile] = *state.at(kFirstRowKey + i).bytes;
+    std::multimap<int, std::string_view> rows;
+    for (const auto& [tile, state] : *task.state)
+      for (const auto& [key, extent] :
+           pieces_between(state, first_key_of_row(i), first_key_of_row(i + 1)))
+        rows.emplace(tile, *extent.bytes);
     arrays_[i].resume_member(task.batch.first, fetched.empty() ? task.rows : fetched, rows);
   }
 }
@@ -336,9 +363,11 @@ TileStates MemberJob::copy_state(const job::Snapshot& snapshot) const {
     };
     for (const job::Snapshot::Piece& piece : image.pieces)
       add(piece.key, piece.version, [&] { return bytes_in(piece); });
-    if (image.tile == 0) add(kEventsKey, events_.size(), [&] { return encoding::encode(events_); });
-    for (std::uint64_t key = kFirstRowKey; const OuterArray& array : arrays_)
-      add(key++, array.version(), [&] { return array.saved_row(image.tile); });
+    if (image.tile == 0) add_events(state, last, events_);
+    for (std::size_t i = 0; i < arrays_.size(); ++i)
+      for (std::uint64_t key = first_key_of_row(i);
+           const OuterArray::Extent& extent : arrays_[i].extents_to_save(image.tile))
+        add(key++, extent.version, [&] { return arrays_[i].copy_of(image.tile, extent.box); });
   }
   return states;
 }

@@ -142,22 +142,37 @@ std::size_t OuterArray::saved_bytes(TileId tile) const {
   return has_row_to_save() ? saved_box(tile).size() * array_.format.element_bytes : 0;
 }
 
-std::string OuterArray::saved_row(TileId tile) const {
-  std::string bytes(saved_bytes(tile), '\0');
-  if (!bytes.empty())
-    pack(instance().dense.value().tile(tile).patch, saved_box(tile), bytes.data());
+std::vector<OuterArray::Extent> OuterArray::extents_to_save(TileId tile) const {
+  if (saved_bytes(tile) == 0) return {};
+  const dense::Box row = saved_box(tile);
+  std::vector<Extent> extents;
+  for (const auto& [box, version] : instance().dense.value().seal_changes(tile))
+    if (overlap(box, row)) extents.push_back({intersection(box, row), version});
+  // An array that has been stored sparsely meanwhile has forgotten what was written before.
+  if (std::ranges::count(extents, row, &Extent::box) == 0) return {{row, instance().version()}};
+  return extents;
+}
+
+/// The box, and then its elements.
+std::string OuterArray::copy_of(TileId tile, const dense::Box& extent) const {
+  std::string bytes(sizeof extent + extent.size() * array_.format.element_bytes, '\0');
+  std::memcpy(bytes.data(), &extent, sizeof extent);
+  pack(instance().dense.value().tile(tile).patch, extent, bytes.data() + sizeof extent);
   return bytes;
 }
 
 void OuterArray::resume_member(std::int64_t member, std::span<const Rows> rows,
-                               const std::map<int, std::string_view>& saved_rows) {
+                               const std::multimap<int, std::string_view>& copies) {
   row_ = part_for(member);
   if (array_.is_sparse() || instance().is_sparse()) return;  // The snapshot has had it.
   begin_member(member, rows);
   if (!has_row_to_save()) return;
   dense::Array& own = elements();
-  for (const auto& [tile, bytes] : saved_rows)
-    if (!bytes.empty()) unpack(bytes.data(), own.tile(TileId(tile)).patch, saved_box(TileId(tile)));
+  for (const auto& [tile, bytes] : copies) {
+    dense::Box extent;
+    std::memcpy(&extent, bytes.data(), sizeof extent);
+    unpack(bytes.data() + sizeof extent, own.tile(TileId(tile)).patch, extent);
+  }
   dense::replicate(worker_.team, own);
 }
 

@@ -29,11 +29,13 @@ class OuterArray {
   void end_member(Contribution& contribution, TileId own_tile);
 
   /// A snapshot of the members' worker leaves out a dense row, so these save it and put it back.
-  std::uint64_t version() const { return instance().version(); }
-  std::string saved_row(TileId tile) const;
+  /// It is saved as extents, which must come back in their order. See dense::Changes.
+  using Extent = dense::Changes::Extent;
+  std::vector<Extent> extents_to_save(TileId tile) const;
+  std::string copy_of(TileId tile, const dense::Box& extent) const;
   std::size_t saved_bytes(TileId tile) const;
   void resume_member(std::int64_t member, std::span<const Rows> rows,
-                     const std::map<int, std::string_view>& saved_rows);
+                     const std::multimap<int, std::string_view>& copies);
 
  private:
   /// Where one of this worker's tiles meets one of the outer array's.
