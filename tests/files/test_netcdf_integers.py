@@ -21,6 +21,7 @@ def test_scale_and_offset_are_applied(tmp_path, format, dtype):
     path = save(tmp_path / "a.nc", format, dtype, [100, 201], scale_factor=2.0, add_offset=1000.0)
     assert_reads_as(path, np.array([1200, 1402]), "int")
     assert_reads_as(f"{path}:v,stored", np.array([100, 201]), "int")
+    assert "array of integers" in refusal(f"{path}:v,stored", [2])
     assert "100.5" in refusal(save(path, format, dtype, [100, 201], scale_factor=0.5), [2], "i32")
 
 

@@ -79,6 +79,12 @@ std::unique_ptr<Source> open_format(const Location& location, const Declared& ar
   const Format format = format_of_input(location);
   if (!location.dataset.empty() && (format == Format::npy || format == Format::matrix_market))
     throw Malformed("a file of this format holds only one array, which has no name");
+  // Real numbers are written back as values, so they must have been read as values.
+  const auto is_whole = [](const Element::Field& field) {
+    return field.number.kind == Number::Kind::integer || field.number.kind == Number::Kind::boolean;
+  };
+  if (location.wants_stored() && !std::ranges::all_of(element_of(array.element).fields, is_whole))
+    throw Malformed("`,stored` is for an array of integers. Declare it int, or leave that out");
   // The runtime may have chosen the file's only dataset already.
   expect_no_other_inputs_name(location, location.named_dataset());
   InputFile file = format == Format::memory ? FileDescriptor() : open_file(location);
