@@ -107,7 +107,8 @@ bool is_running_here(const RunState& keeper) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, iteration, saved, at_stake, first_event, events,
-                                   life, host, boot, pid, workers, stalls, spot, rate, logged, beat)
+                                   life, host, boot, pid, workers, stalls, spot, rate,
+                                   has_interim_save, logged, beat)
 
 std::string LogLength::text() const {
   const std::string numbers = fmt::format("{} {} {}", lines, bytes, hash);

@@ -75,8 +75,11 @@ struct RunState {
   std::vector<protocol::Stall> stalls;  // Of those.
   job::SourceSpot spot;                 // Where rank 0 is, likewise.
   double rate = 0;                      // Iterations a second, if that is known.
+  bool has_interim_save = false;        // Within its first iteration, so that `saved` is 0.
   std::string logged;                   // A second copy of log.length, which may be behind it.
   std::int64_t beat = 0;                // Rises at least once a second while the keeper lives.
+
+  bool has_saved() const { return saved > 0 || has_interim_save; }
 };
 
 /// Whether `name` in the folder still leads to this open file.

@@ -62,7 +62,8 @@ void LedgerWriter::open_ledger() {
             .life = earlier.life.empty() ? unique_suffix() : earlier.life,
             .host = net::host_name(),
             .boot = boot,
-            .pid = ::getpid()};
+            .pid = ::getpid(),
+            .has_interim_save = earlier.has_interim_save};
   ledger_->set_state(state_);
   begin();
 }
@@ -109,6 +110,7 @@ void LedgerWriter::event(const Json& event) {
   const std::string line = to_line(event);
   if (is_public(event)) public_events_.append(line);
   all_events_.append(line);
+  if (event["event"] == "saved" && event["iteration"] == 0) state_.has_interim_save = true;
   if (event["event"] == "saved") progress(state_.iteration, event["iteration"]);
 }
 

@@ -267,9 +267,9 @@ class LocalRun {
   }
 
   void hear_stored(int index, const says::Stored& stored) {
-    const std::int64_t before = restart_point();
+    const job::Point before = points_->latest().point();
     if (outcome_ || writer_.has_lost_directory() || !points_->hear(index, stored)) return;
-    if (restart_point() > before) writer_.event(restart_point_event(restart_point()));
+    if (points_->latest().point() > before) writer_.event(restart_point_event(restart_point()));
     if (last_point_) stop_now();
   }
 

@@ -47,6 +47,7 @@ void forget_earlier_run(const Request& request, int least_restarts) {
   }
   if (auto state = ledger.state()) {
     state->saved = 0;
+    state->has_interim_save = false;
     ledger.set_state(*state);
   }
 }

@@ -423,7 +423,7 @@ Outcome run_in_new_directory(Request& request) {
   }
   const bool has_failed_unsaved =
       outcome.status == ExitStatus::mistake && is_output_out() &&
-      Ledger(request.job_folder).state().value_or(RunState{.saved = 1}).saved == 0 &&
+      !Ledger(request.job_folder).state().value_or(RunState{.saved = 1}).has_saved() &&
       !Ledger(request.job_folder).book().state().finish;
   if (outcome.status == ExitStatus::done || has_failed_unsaved) {
     std::set<std::string> places = request.output_places;

@@ -232,15 +232,19 @@ Json status_of(const fs::path& job_directory) {
   Json said{{"state", status.state}, {"reason", status.reason}, {"iteration", status.iteration},
             {"saved", status.saved}, {"machines", machines},    {"joining", status.joining}};
   if (!is_noted || !is_current(status, ledger, live.has_value())) said["may_be_behind"] = true;
+  if (status.saved == 0 && ledger.state().value_or(RunState{}).has_interim_save)
+    said["partly_saved"] = true;
   said.update(activity_of(ledger, status));
   return said;
 }
 
 std::string status_text(const Json& status) {
   const std::int64_t saved = status["saved"];
-  std::string text = fmt::format(
-      "{} at iteration {}; {}\n", status.value("state", ""), status["iteration"].dump(),
-      saved > 0 ? fmt::format("iteration {} is saved", saved) : "no iteration is saved");
+  std::string text =
+      fmt::format("{} at iteration {}; {}\n", status.value("state", ""), status["iteration"].dump(),
+                  saved > 0                         ? fmt::format("iteration {} is saved", saved)
+                  : status.contains("partly_saved") ? "part of the first is saved"
+                                                    : "no iteration is saved");
   if (status["reason"] != "") text += status.value("reason", "") + "\n";
   if (status.contains("may_be_behind"))
     text += "that is the last known here; only machines at work can tell if it has got further\n";

@@ -92,6 +92,7 @@ class Life {
   void cut_power() {
     note("POWER CUT");
     shelf_->cut_power();
+    cut_off_.reset();
     world_.is_log_whole = world_.is_log_synced;
     if (chance_.one_in(2)) world_.machines.leave();
     keeper_.reset();
@@ -117,6 +118,12 @@ class Life {
   void keep() {
     if (!keeper_) return;
     if (!is_calm_ && chance_.one_in(keepers_ticks_)) throw Killed();
+    if (!is_calm_ && !keeper_->has_announced() && chance_.one_in(4 * keepers_ticks_)) {
+      note("IS CUT OFF, and loses its lock");
+      cut_off_ = std::move(keeper_);
+      throw Killed();
+    }
+    if (cut_off_) std::exchange(cut_off_, nullptr)->wake();
     keeper_->tick();
     has_viewer_ &= !keeper_->has_announced();
     if (!keeper_->has_quit()) return;
@@ -250,7 +257,7 @@ class Life {
     int command = 0;
   };
   std::optional<Lock> lock_;
-  std::unique_ptr<FakeKeeper> keeper_;
+  std::unique_ptr<FakeKeeper> keeper_, cut_off_;
   bool has_viewer_ = false, is_stop_under_way_ = false;
   int last_begun_ = 0;  // The user's command whose run has had the last keeper.
 };

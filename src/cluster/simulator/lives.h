@@ -10,7 +10,7 @@
 //   - a save that was shown is never forgotten;
 //   - finished is final, and means logged and published;
 //   - a stop is never lost, and never inherited by a later run;
-//   - no keeper acts after its end, or disturbs machines that are at work;
+//   - no keeper acts after its end or its successor's start, or disturbs machines that are at work;
 //   - the facts stay few.
 #pragma once
 

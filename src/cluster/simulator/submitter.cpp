@@ -33,8 +33,10 @@ FakeKeeper::FakeKeeper(Submitter& world, life::Run run, int command, life::Launc
 
 void FakeKeeper::start() {
   const bool owes_stop = command_ <= world_.surely_stopped;
-  const life::JobState found = world_.book.begin(state_.run, world_.chance.draw(), false);
+  const std::uint64_t name = world_.chance.draw();
+  const life::JobState found = world_.book.begin(state_.run, name, false);
   turn_ = found.turn + 1;
+  state_.begun = life::Begun{turn_, name};
   was_finished_ = found.finish.has_value();
   const life::JobState lasting = world_.book.lasting_state();
   vote_ = lasting.vote;
@@ -57,6 +59,12 @@ void FakeKeeper::tick() {
   if (machines_.answer()) return follow_machines();
   if (world_.chance.one_in(is_stopping_ ? 3 : 30))
     hear(hears::Over{{ExitStatus::try_later, "nobody answers", is_stopping_}, machines_.compute()});
+}
+
+void FakeKeeper::wake() {
+  const life::Actions actions = step(state_, {hears::Tick{world_.book.state()}, now_});
+  if (actions.size() != 1 || !std::holds_alternative<does::Vanish>(actions.front()))
+    throw Violation("a keeper went on after another had superseded it");
 }
 
 void FakeKeeper::answer(life::Question question) {
@@ -147,6 +155,7 @@ void FakeKeeper::act(const life::Action& action) {
         if (end.outcome.status == ExitStatus::done) world_.show_finished();
         has_announced_ = true;
       },
+      [](const does::Vanish&) { throw Violation("a keeper took itself for superseded"); },
       [&](const does::Quit&) { has_quit_ = true; }, [](const auto&) {});
 }
 

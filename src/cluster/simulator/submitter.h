@@ -60,6 +60,8 @@ class FakeKeeper {
 
   void start();
   void tick();
+  /// Its first tick after it was cut off, and another has begun. It must only vanish.
+  void wake();
   bool has_quit() const { return has_quit_; }
   bool has_announced() const { return has_announced_; }
 

@@ -30,7 +30,7 @@ class TemporaryFolder {
 
 report::SavedArrays saved_arrays(const std::string& directory) {
   const launch::RunState run = launch::Ledger::find(directory).state().value_or(launch::RunState{});
-  if (run.saved == 0 || run.state == launch::JobState::finished) return {};
+  if (!run.has_saved() || run.state == launch::JobState::finished) return {};
   const auto left_out = [](const std::string& why) {
     return report::SavedArrays{"They are not shown: " + why};
   };

@@ -220,7 +220,7 @@ void RestartPoints::write_lines() {
 
 bool RestartPoints::order() {
   if (next_) return true;
-  if (board_.furthest() == 0) return false;
+  if (board_.furthest() == 0 && latest_.id.is_start() && !is_due()) return false;
   try {
     remove_the_rest();
   } catch (const WorldError& error) {

@@ -84,8 +84,8 @@ class RestartPoints {
   void record_outputs();
 
   bool is_due() const { return Clock::now() >= due_; }
-  /// Asks the workers for a point. False if there is to be none, as when they have ended no
-  /// iteration.
+  /// Asks the workers for a point. False if there is to be none, as in a run that has only just
+  /// begun.
   bool order();
   /// Whether every worker has come to the point that is ordered.
   bool is_being_written() const {
