@@ -2,6 +2,7 @@
 
 import os
 
+import numpy as np
 import pytest
 
 from held import SIMULATED, printed
@@ -57,6 +58,8 @@ def test_a_changed_digit_in_a_vote_lowers_no_save(held):
     (vote,) = facts(held.job, "voted")
     vote.rename(vote.with_name(vote.name.replace(f"_{saved}_", f"_{saved - 100}_")))
     assert held.tessel.status("job")["saved"] == saved
+    (held.job / "state.json").unlink()
+    assert held.tessel.status("job")["saved"] == saved
 
 
 def test_parameters_differ_also_in_bytes_that_are_not_utf_8(held):
@@ -66,3 +69,14 @@ def test_parameters_differ_also_in_bytes_that_are_not_utf_8(held):
     held.allow()
     assert "`site`" in held.submit(*SIMULATED, *second).wait(75).stderr
     held.submit(*SIMULATED, *first).wait()
+
+
+def test_no_two_processes_append_to_one_list_of_inputs(held):
+    """On NFS they would overwrite each other's lines."""
+    held.write('var u: [0..9] int\niterate k in 0..300 { u += held(k); if k % 200 == 0 { read u from "{k}.npy" } }\nprint sum(u)')
+    for k in 0, 200:
+        np.save(held.directory / f"{k}.npy", np.arange(9))
+    run_and_kill(held, 1, *SIMULATED)
+    held.allow()
+    held.submit(*SIMULATED).wait()
+    assert sorted("200.npy" in path.read_text() for path in (held.job / "inputs.workers").iterdir()) == [False, True]

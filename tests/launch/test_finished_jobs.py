@@ -87,8 +87,29 @@ def test_a_raised_limit_counts_although_other_iterations_follow_its_loop(tessel,
     assert run(tessel, *SIMULATED, "--set", "limit=70").stdout == "70\n" * 3 and np.load(tmp_path / "u0.npy")[0] == 70
 
 
+def test_other_values_still_change_only_after_the_last_iteration(tessel):
+    tessel.write("tunable limit = 30, step = 1\nvar u: [0..9] int\niterate k in 0..limit { u += step }\n"
+                 "if max(u) < 0 { iterate k in 0..3 { u += 1 } }\nprint max(u)")
+    run(tessel, *SIMULATED)
+    assert run(tessel, *SIMULATED, "--set", "limit=40", "--set", "step=100").stdout == "1030\n"
+
+
+def test_also_after_an_earlier_change(tessel):
+    tessel.write("tunable first = 30, second = 30\nvar u: [0..9] int\niterate k in 0..first { u += 1 }\niterate k in 0..second { u += 1000 }\nprint max(u)")
+    for settings, total in ([], 30030), (["--set", "second=40"], 40030), (["--set", "first=50"], 40050):
+        assert run(tessel, *SIMULATED, *settings).stdout == f"{total}\n"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/finished_job_on_one_machine_starts_over.md")
+def test_a_finished_job_on_one_machine_goes_on_when_its_limit_is_raised(tessel):
+    tessel.write("tunable limit = 130\nvar u: [0..9] int\niterate k in 0..limit { u += 1 }\nprint max(u)")
+    run(tessel)
+    assert "resumed from" in run(tessel, "--set", "limit=140").stderr
+
+
 def test_a_raised_limit_needs_no_new_start_in_a_job_that_reads_its_own_file(tessel):
-    tessel.write('tunable limit = 130\nvar u, v: [0..9] int = 5\nwrite u to "v.npy"\niterate k in 0..limit { u += 1 }\nread v from "v.npy"\nprint max(u - v)')
+    tessel.write('tunable limit = 130\nvar u: [0..9] int\nwrite u to "u.npy"\n'
+                 'iterate k in 0..limit { read u from "u.npy"; write u + 1 to "u.npy" }\nprint max(u) + 1')
     run(tessel, *SIMULATED)
     result = run(tessel, *SIMULATED, "--set", "limit=140")
     assert result.stdout == "140\n" and "from the start" not in result.stderr and "from iteration 0" not in result.stderr

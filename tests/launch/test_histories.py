@@ -1,6 +1,7 @@
 """A job's lines, files and checkpoint are of one history, whatever is changed, taken back, copied or restored."""
 
 import shutil
+import time
 
 import h5py
 import numpy as np
@@ -64,6 +65,14 @@ def test_a_mended_job_takes_back_its_files_with_its_lines(held, machines, failur
     assert np.load(held.out / "best.npy")[0] == written[-1]
     with h5py.File(held.out / "all.h5") as file:
         assert set(file) == {f"u{peak}" for peak in written}
+
+
+def test_also_on_one_machine_before_its_first_point(held):
+    held.write(BLOWING_UP)
+    held.allow()
+    held.submit("--save-period", 3600).wait(1)
+    held.submit("--set", "rate=-1").wait()
+    assert {path.name for path in held.out.iterdir()} == {"best.npy", "all.h5", "u-3.npy"}
 
 
 @on_one_and_on_two
@@ -197,3 +206,14 @@ def test_renaming_a_running_jobs_directory_costs_no_staged_file(held):
     (held.directory / "other").rename(held.job)
     held.allow()
     assert held.submit(*SIMULATED, "--scratch", "scratch").wait().stdout == "9\n"
+
+
+def test_a_failed_job_without_a_name_keeps_a_save_of_its_first_iteration(held):
+    held.write("var u: [0..9] int\niterate pass in 0..3 {\nfor k in 0..300 { u += 1 + held(max(u)) }\nassert max(u) < 0\n}")
+    run = held.tessel.start("run", *held.arguments(*SIMULATED, "--save-period", 1))
+    for k in range(1, 299):
+        if not held.events("saved"):
+            held.run_to(k, saves=False)
+            time.sleep(0.3)  # Such saves come by the clock.
+    held.allow()
+    assert "To resume, add" in run.wait(1).stderr and {event["iteration"] for event in held.events("saved")} == {0}

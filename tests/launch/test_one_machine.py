@@ -52,3 +52,21 @@ def test_another_build_hands_it_over_or_leaves_it_alone(held, tessel):
     command = [another_build(tessel)[0], "run", *held.arguments("--job", "job", *ONE_MACHINE)]
     tessel.start_other(*command, env={"TESSEL_BUILDS": str(held.directory / "none")}).wait(75)
     assert tessel.start_other(*command).wait().stdout == printed() and held.events("resumed")
+
+
+def test_a_run_from_the_start_repeats_the_changes(held):
+    held.write("tunable step = 1\nvar u: [0..9] int\niterate k in 0..300 { u += step + held(k) }\nprint max(u)\noutput u")
+    k = run_and_kill(held, 1, *ONE_MACHINE)
+    run_and_kill(held, k, *ONE_MACHINE, "--set", "step=1000")
+    held.allow()
+    first = held.submit(*ONE_MACHINE).wait().stdout
+    (held.out / "u.npy").unlink()
+    assert held.submit(*ONE_MACHINE).wait().stdout == first == f"{np.load(held.out / 'u.npy')[0]}\n"
+
+
+def test_it_outlasts_reading_a_file_back_through_a_link(held):
+    held.write('var u, v: [0..9] int = 5\nwrite u to "u.npy"\niterate k in 0..300 { u += 1 + held(k) }\nread v from "link.npy"\nprint max(u - v)')
+    (held.directory / "link.npy").symlink_to("out/u.npy")
+    run_and_kill(held, 1, *ONE_MACHINE)
+    held.allow()
+    assert held.submit(*ONE_MACHINE).wait().stdout == "300\n"

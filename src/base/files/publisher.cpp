@@ -84,6 +84,14 @@ std::size_t Publisher::logged_entries() {
   return entries_;
 }
 
+std::string Publisher::names_of_published() {
+  read_log();
+  std::set<std::string> paths;
+  for (const auto& [path, file] : files_) paths.insert(path);
+  if (in_doubt_) paths.insert(in_doubt_->candidate.file.path);
+  return name_several({paths.begin(), paths.end()});
+}
+
 std::int64_t Publisher::beyond_published() {
   read_log();
   std::int64_t beyond = 0;

@@ -152,6 +152,7 @@ class Publisher {
   void give_up_from(std::int64_t number);
 
   std::size_t logged_entries();
+  std::string names_of_published();
   /// The first iteration that ends after all the writes that have been published.
   std::int64_t beyond_published();
   /// How often it has seen that somebody else had changed the file, with a look at it now.

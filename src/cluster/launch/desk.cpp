@@ -9,11 +9,13 @@
 namespace tessel::launch {
 namespace {
 
-/// If the vote is damaged or gone, state.json may still know what was announced.
+/// If the vote is damaged or gone, state.json or else the events may still know what was announced.
 protocol::Memory completed(const life::JobState& facts, const node::JobDirectory& directory) {
   protocol::Memory memory = facts.memory;
   if (facts.has_whole_vote) return memory;
-  const std::int64_t announced = Ledger(directory.folder()).state().value_or(RunState{}).saved;
+  const Ledger ledger(directory.folder());
+  const RunState state = ledger.state().value_or(RunState{});
+  const std::int64_t announced = state.life.empty() ? ledger.last_told_save() : state.saved;
   if (announced > memory.witnessed.iteration) {
     memory.witnessed.include({announced, 0, std::max(memory.witnessed.generation, 1U)});
     memory.ceiling.reset();

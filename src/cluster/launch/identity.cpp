@@ -323,7 +323,12 @@ std::uint64_t portable_terms_hash(const Request& request) {
 }
 
 std::string name_of_build_hold(const Request& request) {
-  return hexadecimal(hash_text(request.job_directory.string()));
+  // Neither a later job at the same path nor a copy may release it.
+  const OwnFolder& folder = *request.job_folder;
+  if (folder.read("job.id").value_or("").empty())
+    folder.replace("job.id", unique_suffix(), Durability::cached);
+  const std::optional<struct stat> status = status_if_present(folder.path());
+  return hexadecimal(hash_text(folder.read("job.id").value_or(""), status ? status->st_ino : 0));
 }
 
 bool has_same_terms(Request request, const Json& running) {
@@ -396,7 +401,10 @@ void settle(Request& request, const std::optional<Json>& earlier, Approach appro
   }
   if (earlier) {
     Json before = *earlier;
-    if (before.value("checkpoints", false)) recall_tunables(request, before.at("parameters"));
+    recall_tunables(request, before.at("parameters"));
+    // On one machine job.json has the latest values, and the restart point has their history.
+    if (!before.value("checkpoints", false) && approach != Approach::attach)
+      for (const auto& [name, value] : request.tuned) job.parameters[name] = value;
     job.first_period_s = before.value("first_save_period", job.first_period_s);
     if (!before.value("first_terms", "").empty()) request.first_terms = fixed_terms_hash(before);
     if (approach != Approach::attach) follow_move(request, before);

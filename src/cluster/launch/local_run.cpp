@@ -61,7 +61,11 @@ class Activities {
   std::span<Vitals> all_;
 };
 
-job::Job named(job::Job job) {
+job::Job job_of(const Request& request) {
+  job::Job job = request.job;
+  if (request.keeps_points() && !RestartPoints::is_one_in(*request.job_folder))
+    if (auto history = History::in(*request.job_folder))
+      job.parameters = std::move(history->parameters);
   job.name = files::name_for_own_run();
   job.secret = unique_suffix();
   return job;
@@ -71,7 +75,7 @@ class LocalRun {
  public:
   LocalRun(const Request& request, Work work, LedgerWriter& writer, Display& display)
       : request_(request),
-        job_(named(request.job)),
+        job_(job_of(request)),
         work_(std::move(work)),
         caller_(request.caller),
         directory_(request.job_directory),
@@ -154,6 +158,7 @@ class LocalRun {
       outcome = {ExitStatus::try_later,
                  "the job had printed its last lines before it was killed, so the change came too "
                  "late. The same command makes it after the last iteration"};
+    if (outcome.status == ExitStatus::done) points_->record_history();
     if (outcome.status == ExitStatus::done &&
         !(writer_.settle_log() && writer_.record_end(outcome)))
       outcome = {ExitStatus::try_later,
@@ -166,12 +171,14 @@ class LocalRun {
     return outcome;
   }
 
-  void keep_build() {
+  void keep_build() try {
     if (build_) return;
     if (points_)
       build_.emplace(name_of_build_hold(request_), directory_);
     else
       build_.emplace(job_.name, "");
+  } catch (const WorldError&) {
+    return;  // The next point tries again.
   }
 
   /// In the worker's own process.

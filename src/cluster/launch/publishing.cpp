@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "base/sealed.h"
 #include "cluster/launch/appended_file.h"
+#include "cluster/launch/kept_writes.h"
 #include "cluster/launch/saved_outputs.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/moves.h"
@@ -60,6 +61,8 @@ void expect_inputs_unchanged(const Request& request, files::Publisher& publisher
 void finish(const Request& request, const std::string& job, files::Publisher& publisher,
             const std::vector<job::Output>& writes, const Tell& tell) {
   if (request.can_resume()) expect_inputs_unchanged(request, publisher, writes);
+  if (request.saves() && !request.tunables.empty() && !request.is_unnamed)
+    keep_writes(Ledger(request.job_folder), writes);
   finish_publishing(request, publisher, writes, tell);
   if (!request.keeps_points())
     return forget_outputs(request.job_folder, job, places_of(request, writes));
@@ -93,6 +96,12 @@ void keep_counts(const Request& request, files::Publisher& publisher) {
   if (request.keeps_points() && !folder.has(kOwnName)) folder.replace(kOwnName, unique_suffix());
   publisher.keep_counts(folder.read(kOwnName).value_or(name_of_job(request)),
                         request.job.output_directory);
+}
+
+std::string names_of_published(const node::JobFolder& folder) {
+  files::UserFiles files([](const std::string&) {});
+  PublishedLog log(folder);
+  return files::Publisher(files, log).names_of_published();
 }
 
 bool has_hidden_files(const node::JobFolder& folder, const std::string& directory) {
@@ -155,7 +164,14 @@ std::vector<std::string> PublishedLog::read() {
   return entries;
 }
 
+/// A publisher may have been cut off for long while it made its candidate. No rename follows then.
+void PublishedLog::expect_own_turn() const {
+  if (node::book_in(folder_).state().turn > turn_)
+    throw WorldError("cannot publish, since another command has taken the job over");
+}
+
 void PublishedLog::append(const std::string& entry) {
+  expect_own_turn();
   const Frame frame{entry.size(), hash_text(entry)};
   const std::string bytes =
       std::string(reinterpret_cast<const char*>(&frame), sizeof frame) + entry;
@@ -166,9 +182,11 @@ void PublishedLog::append(const std::string& entry) {
   if (!is_name_synced_) folder_->sync();
   is_name_synced_ = true;
   ends_.push_back(ends_.back() + bytes.size());
+  expect_own_turn();
 }
 
 void PublishedLog::keep_first(std::size_t count) {
+  expect_own_turn();
   if (const auto file = folder_->open_if_present(Ledger::kPublished, O_WRONLY)) {
     file->resize(ends_.at(count));
     file->sync();

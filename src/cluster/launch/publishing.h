@@ -19,7 +19,8 @@ namespace tessel::launch {
 
 class PublishedLog final : public files::PublishingLog {
  public:
-  explicit PublishedLog(node::JobFolder folder) : folder_(std::move(folder)) {}
+  explicit PublishedLog(node::JobFolder folder)
+      : folder_(std::move(folder)), turn_(node::book_in(folder_).state().turn) {}
 
   /// For a log that is empty. No earlier write will then replace one of these.
   void start_with(const std::vector<job::Output>& standing);
@@ -31,7 +32,10 @@ class PublishedLog final : public files::PublishingLog {
   std::string present_path(const std::string& path) const override { return moved_(path); }
 
  private:
+  void expect_own_turn() const;
+
   node::JobFolder folder_;
+  life::Turn turn_;
   files::Relocation moved_;
   std::vector<std::int64_t> ends_{0};  // Of the file, by how many entries it has.
   bool is_name_synced_ = false;
@@ -106,6 +110,8 @@ std::vector<job::Output> listed_writes(const node::JobFolder& folder);
 Outcome unpublished(const std::runtime_error& error, bool can_resume);
 /// For a job that can resume.
 void keep_counts(const Request& request, files::Publisher& publisher);
+/// For a message. Empty if there are none.
+std::string names_of_published(const node::JobFolder& folder);
 /// Whether that directory has a count or a stage of the job's.
 bool has_hidden_files(const node::JobFolder& folder, const std::string& directory);
 

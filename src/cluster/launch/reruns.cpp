@@ -2,12 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <fcntl.h>
 #include "base/files/paths.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/identity.h"
+#include "cluster/launch/kept_writes.h"
 #include "cluster/launch/publishing.h"
-#include "cluster/launch/saved_outputs.h"
 #include "cluster/launch/tuning.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/moves.h"
@@ -29,15 +28,6 @@ bool is_scratch_cleared(const Request& request, const job::Summary& summary) {
 bool may_have_checkpoint(const Request& request, const job::Summary& summary) {
   return !is_scratch_cleared(request, summary) || request.machines.launcher == Launcher::user ||
          !request.archive.empty();
-}
-
-/// A checkpoint reads the job's own files from its stage, which went when the job finished. Those
-/// that have not been written since are among the outputs.
-void stage_again(const Ledger& ledger) {
-  for (const job::Output& write : job::last_writes(listed_writes(ledger.folder())))
-    if (write.is_kept && write.dataset.empty())
-      link_or_copy(FileDescriptor::open(write.file.path, O_RDONLY),
-                   files::Stage::make(write.file).folder().descriptor(), write.file.name);
 }
 
 /// The keeper may have died before it could.
@@ -70,16 +60,15 @@ Verdict judge_rerun(const Request& request, const Json& finished) {
   const bool has_just_ended = publish_late(request);
   const Values coming = coming_values(request, ledger);
   const bool has_change = !coming.empty();
-  const auto late = std::ranges::find_if(
-      request.spent_tunables, [&](const std::string& name) { return coming.contains(name); });
-  const bool is_late = late != request.spent_tunables.end();
-  const bool has_same_output = node::relocation_in(*ledger.folder())(
-                                   finished.value("output", "")) == describe(request)["output"];
+  const Values late = late_values(request, ledger);
+  const bool is_late = !late.empty();
+  const bool has_same_output = node::relocation_in(*ledger.folder())(finished.value(
+                                   "output", "")) == describe(request).value("output", "");
   Results results{.lost = LostOutputs::earlier};
   if (ledger.summary() && has_same_output)
     results = has_just_ended && !has_change ? Results{} : results_of(summary);
   if (!has_change && !ledger.has_whole_log()) results.lost = LostOutputs::earlier;
-  const bool has_own_files = !summary.reads_own_files || results.lost == LostOutputs::none;
+  const bool has_own_files = !summary.reads_own_files || has_kept_writes(ledger);
   const Rerun rerun = life::rerun_of(
       {results.lost, has_change, is_late, has_own_files && may_have_checkpoint(request, summary)});
   // The workers would notice too, but by then the job would no longer count as finished.
@@ -102,31 +91,31 @@ Verdict judge_rerun(const Request& request, const Json& finished) {
   std::set<std::string> places = files::directories_of(summary.outputs);
   places.insert({finished.value("output", ""), request.job.output_directory});
   forget_outputs(ledger.folder(), node::JobDirectory(ledger.folder()).job_name(), places);
-  if (rerun == Rerun::repeat_end && summary.reads_own_files) stage_again(ledger);
+  if (rerun == Rerun::repeat_end && summary.reads_own_files) stage_kept_writes(ledger);
   const std::string reason =
       !has_same_output ? "with another --output"
-      : is_late        ? fmt::format("other iterations followed the loop that `{}` ends", *late)
-                       : "its files have changed";
-  return {rerun, std::move(results.standing), reason, is_late};
+      : is_late
+          ? fmt::format("other iterations followed the loop that `{}` ends", late.begin()->first)
+          : "its files have changed";
+  return {rerun, std::move(results.standing), reason, late};
 }
 
 void consent_to_recompute(Request& request) {
   const std::optional<job::Summary> summary = Ledger(request.job_folder).summary();
-  // It would give the checkpoint up for want of any file that it only might read.
-  if (summary && summary->reads_own_files) return;
   request.consent.given = true;
   if (summary && is_scratch_cleared(request, *summary))
     request.consent.named = std::max(request.consent.named, std::optional(summary->iterations));
 }
 
-bool has_finished_here(Request request, const Json& finished) {
+LocalRerun judge_local_rerun(Request& command, const Json& finished) {
+  Request request = command;
   const Ledger ledger(request.job_folder);
   try {
     settle(request, finished);
   } catch (const std::runtime_error&) {
     // Another job would leave this one's inputs half replaced.
     if (ledger.book().state().outputs == life::JobState::Outputs::waiting) throw;
-    return false;
+    return LocalRerun::another_job;
   }
   node::note_places(*ledger.folder(), places_in(finished), places_in(describe(request)));
   const bool has_just_ended = publish_late(request);
@@ -139,10 +128,11 @@ bool has_finished_here(Request request, const Json& finished) {
                       ledger.has_whole_log();
   const bool lacks_profile = request.job.profile && summary.steps.empty();
   const LostOutputs lost = stands && !lacks_profile ? LostOutputs::none : LostOutputs::earlier;
-  if (life::rerun_of({lost, has_change}) == Rerun::show_log && has_same_inputs(request, summary))
-    return true;
+  const bool is_same = !has_change && has_same_inputs(request, summary);
+  if (is_same && life::rerun_of({lost}) == Rerun::show_log) return LocalRerun::show_log;
+  command.job.parameters = request.job.parameters;
   const job::Inputs replaced = changed_among(replaced_inputs(ledger, summary), request);
-  if (replaced.empty()) return false;
+  if (replaced.empty()) return is_same ? LocalRerun::same_history : LocalRerun::another_job;
   throw Refusal(
       fmt::format("the job finished earlier, and replaced {}. It would have to run from the start, "
                   "and that file is no longer what it began with. "

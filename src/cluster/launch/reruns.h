@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cluster/launch/job_files.h"
+#include "cluster/launch/tuning.h"
 
 namespace tessel::launch {
 
@@ -10,7 +11,7 @@ struct Verdict {
   life::Rerun rerun{};
   std::vector<job::Output> standing;  // As in `Results`.
   std::string reason;                 // Why it runs from the start, if it does.
-  bool is_change_late = false;
+  Values late;                        // As from `late_values`.
 };
 /// For a job with checkpoints. It first publishes what is left. Throws a Refusal, or else leaves
 /// the publisher's log empty.
@@ -20,9 +21,10 @@ Verdict judge_rerun(const Request& request, const Json& finished);
 /// for a machine that has probably cleared its scratch.
 void consent_to_recompute(Request& request);
 
-/// For a job on one machine, whose directory may be used for another once it has finished. True if
-/// the command is that job's, and all its results stand. Throws a Refusal if running it from the
-/// start would apply it to its own result.
-bool has_finished_here(Request request, const Json& finished);
+enum class LocalRerun { show_log, same_history, another_job };
+/// For a job on one machine, which keeps nothing to go on from, and whose directory may be used for
+/// another. If the command is that job's, it gets the tunables that it does not set. Throws a
+/// Refusal if running it from the start would apply it to its own result.
+LocalRerun judge_local_rerun(Request& command, const Json& finished);
 
 }  // namespace tessel::launch

@@ -10,7 +10,6 @@
 #include "base/files/paths.h"
 #include "base/version.h"
 #include "cluster/launch/batch_job.h"
-#include "cluster/launch/copies.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/inquiry.h"
 #include "cluster/launch/job_files.h"
@@ -28,6 +27,7 @@
 #include "cluster/node/job_directory.h"
 #include "cluster/node/mesh.h"
 #include "cluster/node/moves.h"
+#include "cluster/node/original.h"
 
 namespace tessel::launch {
 namespace {
@@ -207,7 +207,7 @@ class Visit {
 
   void attach(const Json& running) {
     settle(request_, running, Approach::attach);
-    require_no_original(ledger_, running);
+    require_no_original(running);
     if (const std::string word = word_of_ignored_options(request_, running);
         !word.empty() && !viewer_)
       Display(request_).say(word);
@@ -227,7 +227,7 @@ class Visit {
     if (live && has_missed_a_stop(ledger_, *live) && !has_same_terms(request_, *earlier)) {
       Request trial = request_;
       settle(trial, earlier);
-      require_no_original(ledger_, *earlier);
+      require_no_original(*earlier);
       stop_job(ledger_.folder());
       live = live_status(ledger_);
     }
@@ -237,7 +237,11 @@ class Visit {
              : earlier && !(saves && has_same_terms(request_, *earlier)) && has_pulse(ledger_);
     const auto finished = earlier ? ledger_.finished_as() : std::nullopt;
     was_resumed_ = is_running || saves;
-    bool is_change_late = false;
+    Values late;
+    const bool has_finished_here =
+        finished && !is_running && !viewer_ && request_.keeps_points() && !has_used_keys(ledger_);
+    const LocalRerun local =
+        has_finished_here ? judge_local_rerun(request_, *finished) : LocalRerun::another_job;
     if (is_running) {
       if (live) correct_settings(*earlier, request_, live->terms);
       attach(*earlier);
@@ -253,7 +257,7 @@ class Visit {
                      "was saved, so the same command starts from the beginning"};
     } else if (saves && finished) {
       settle(request_, earlier, Approach::rerun);
-      require_no_original(ledger_, *earlier);
+      require_no_original(*earlier);
       node::note_places(*ledger_.folder(), places_in(*earlier),
                         places_after_move(request_, *earlier));
       const Verdict verdict = judge_rerun(request_, *finished);
@@ -261,14 +265,13 @@ class Visit {
         return show_log(live && live->state != JobState::waiting);
       if (verdict.rerun == life::Rerun::from_the_start) start_again(verdict.reason);
       PublishedLog(ledger_.folder()).start_with(verdict.standing);
-      is_change_late = verdict.is_change_late;
+      late = verdict.late;
     } else if (saves) {
       settle(request_, earlier);
-      require_no_original(ledger_, *earlier);
+      require_no_original(*earlier);
       ledger_.log_length();  // A keeper would refuse it too late.
       node::note_places(*ledger_.folder(), places_in(*earlier), places_in(describe(request_)));
-    } else if (finished && request_.keeps_points() && !has_used_keys(ledger_) &&
-               has_finished_here(request_, *finished)) {
+    } else if (local == LocalRerun::show_log) {
       ledger_.folder()->remove(RestartPoints::kFolder);
       return show_log(/*has_stragglers=*/false);
     } else if (!take_up_restart_point(earlier, finished.has_value())) {
@@ -277,8 +280,15 @@ class Visit {
       settle(request_);
 
       if (earlier || has_used_keys(ledger_) || ledger_.book().state().run > 0) {
+        if (earlier && !finished && !has_used_keys(ledger_)) leave_unfinished_run(*earlier);
         if (!has_used_keys(ledger_)) forget_outputs(ledger_.folder(), "", {});
         ledger_.folder()->remove(SavedOutputs::kFolder);
+        if (local == LocalRerun::same_history)
+          Display(request_).say(
+              "the job finished earlier, but not all that is asked for is there, so it runs from "
+              "the start");
+        else
+          ledger_.folder()->remove(History::kName);
         ledger_.clear();
         // Nodes compare builds only when they start.
         const bool is_same_build = earlier && earlier->value("version", "") == version();
@@ -303,13 +313,32 @@ class Visit {
     if (request_.machines.launcher != Launcher::none) make_keys(request_, ledger_);
     ledger_.keep_sources(request_);
     tune();
-    if (saves && !is_running) make_room_for_changes(ledger_, is_change_late);
+    if (saves && !is_running) make_room_for_changes(ledger_, late);
+    for (const auto& [name, value] : late) request_.job.parameters[name] = value;
+    if (!late.empty()) ledger_.describe(describe(request_));
     return std::nullopt;
+  }
+
+  void require_no_original(const Json& description) const {
+    node::require_no_original(*ledger_.folder(), description.value("job", ""));
   }
 
   void put_outputs_back(bool has_change) {
     SavedOutputs::put_back(ledger_.folder(), has_change,
                            [this](const std::string& text) { Display(request_).say(text); });
+  }
+
+  /// For one on this machine that cannot be resumed. The next may not write the same files.
+  void leave_unfinished_run(const Json& earlier) {
+    if (earlier.value("version", "") != version()) return;
+    Json terms = earlier;
+
+    for (const auto& [name, value] : request_.tuned) terms["parameters"][name] = value;
+    if (has_same_terms(request_, terms) && !has_same_terms(request_, earlier))
+      put_outputs_back(/*has_change=*/true);
+    if (const std::string names = names_of_published(ledger_.folder()); !names.empty())
+      Display(request_).say(fmt::format(
+          "an unfinished run wrote to {}. What this one does not write again stays", names));
   }
 
   /// False if there is none to go on from. A command for another job is refused.
@@ -333,6 +362,7 @@ class Visit {
       Display(request_).say(
           fmt::format("starting from the beginning, since {}. The restart point is kept as {}",
                       *reason, RestartPoints::set_aside(folder)));
+      request_.job.parameters = resumed.job.parameters;
       return false;
     }
     request_ = std::move(resumed);

@@ -83,6 +83,16 @@ Values coming_values(const Request& request, const Ledger& ledger) {
   return values;
 }
 
+Values late_values(const Request& request, const Ledger& ledger) {
+  Values spent = coming_values(request, ledger);
+  std::erase_if(spent,
+                [&](const auto& one) { return !request.spent_tunables.contains(one.first); });
+  Values late = new_values(spent, request.job.parameters, {});
+  for (const job::Change& change : changes_in(ledger))
+    late.merge(new_values(spent, request.job.parameters, {change}));
+  return late;
+}
+
 void ask_for(const Values& values, const Ledger& ledger) {
   if (!values.empty()) record_change(ledger, changes_in(ledger).size(), {values});
 }
@@ -107,21 +117,24 @@ job::Changes recall_changes(const Request& request, const Ledger& ledger, job::C
   return all;
 }
 
-void make_room_for_changes(const Ledger& ledger, bool is_late) {
+void make_room_for_changes(const Ledger& ledger, const Values& late) {
   const life::JobState state = ledger.book().state();
   if (!state.lasting || (!state.finish && state.lasting->turn != state.turn) ||
       !has_unapplied_change(ledger))
     return;
-  shorten_log(ledger, is_late ? life::Lasting{} : *state.lasting);
+  shorten_log(ledger, late.empty() ? *state.lasting : life::Lasting{});
   job::Changes changes = changes_in(ledger);
   for (std::size_t i = 0; i < changes.size(); ++i) {
     job::Change& change = changes[i];
-    if (change.applied) continue;
-    // Only the machines know the last save of a job that has failed.
-    change.is_placed = state.finish.has_value();
-    change.place = {state.finish ? state.finish->as<life::Finished>()->iterations : 0,
-                    state.lasting->lines};
-    if (is_late) change.place = i > 0 ? changes[i - 1].place : job::Place{};
+    if (change.applied && late.empty()) continue;
+    if (!std::exchange(change.applied, std::nullopt)) {
+      // Only the machines know the last save of a job that has failed.
+      change.is_placed = state.finish.has_value();
+      change.place = {state.finish ? state.finish->as<life::Finished>()->iterations : 0,
+                      state.lasting->lines};
+    }
+    for (auto& [name, value] : change.values)
+      if (late.contains(name)) value = late.at(name);
     record_change(ledger, i, change);
   }
 }

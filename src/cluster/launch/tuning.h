@@ -20,6 +20,8 @@ Values new_values(Values values, const Values& first, const job::Changes& change
 Values new_values(const Request& request, const Ledger& ledger);
 /// Those, and the values of the changes that are yet to be made.
 Values coming_values(const Request& request, const Ledger& ledger);
+/// Those of these that come too late for a finished job's loops, unless it has had them throughout.
+Values late_values(const Request& request, const Ledger& ledger);
 /// Does nothing if there are none. The caller holds the directory's door.
 void ask_for(const Values& values, const Ledger& ledger);
 
@@ -28,9 +30,9 @@ void ask_for(const Values& values, const Ledger& ledger);
 job::Changes recall_changes(const Request& request, const Ledger& ledger, job::Changes made);
 
 /// If the job has ended before a change was made, takes back its closing lines, so that the change
-/// can fall before them. One that `is_late` for a finished job falls where the last change did, or
-/// at the start, and all lines are printed again. The caller holds the keeper's lock.
-void make_room_for_changes(const Ledger& ledger, bool is_late);
+/// can fall before them. The `late` values hold from the start, so with any it takes back all
+/// lines. The caller holds the keeper's lock.
+void make_room_for_changes(const Ledger& ledger, const Values& late);
 
 /// Such as "`limit` = 200, `step` = 0.5".
 std::string describe_values(const Values& values);

@@ -53,6 +53,10 @@ std::string lines_of(const RestartPoint& point, const OwnFolder& folder) {
 
 }  // namespace
 
+std::optional<History> History::in(const OwnFolder& job_folder) {
+  return decode_sealed<History>(job_folder.read(kName).value_or(""));
+}
+
 RestartPoints::RestartPoints(const Request& request, const job::Job& job, LocalOutputs& outputs,
                              Display& display)
     : job_folder_(request.job_folder),
@@ -62,10 +66,10 @@ RestartPoints::RestartPoints(const Request& request, const job::Job& job, LocalO
       terms_(portable_terms_hash(request)),
       period_(request.save_period),
       board_(job.processes) {
+  if (auto history = History::in(*job_folder_)) changes_ = std::move(history->changes);
   if (is_one_in(*job_folder_)) resume();
   if (!request.tunables.empty()) frontier_.emplace(job_folder_);
-  if (frontier_ && !latest_.id.is_start())
-    saved_outputs_.emplace(job_folder_, outputs_.publisher());
+  if (frontier_) saved_outputs_.emplace(job_folder_, outputs_.publisher());
   epoch_ = {latest_.id.epoch.number + 1};
   due_ = Clock::now() + period_;
 }
@@ -162,6 +166,11 @@ bool RestartPoints::bring_changes_forward(std::int64_t iterations) {
   return has_moved;
 }
 
+void RestartPoints::record_history() const {
+  if (!changes_.empty())
+    job_folder_->replace(History::kName, encode_sealed(History{parameters_, changes_}));
+}
+
 void RestartPoints::record_outputs() try {
   if (saved_outputs_) saved_outputs_->record(/*has_published=*/true);
 } catch (const WorldError&) {
@@ -180,7 +189,8 @@ void RestartPoints::prepare_for(const std::vector<job::Output>& writes) {
     if (!frontier_ || write.waits || outputs_.publisher().has_published(write)) continue;
     if (saved_outputs_) saved_outputs_->keep(write);
     if (next_ && next_->saved_outputs) next_->saved_outputs->keep(write);
-    if (saved_outputs_ || next_) frontier_->raise({write.iteration + 1}, Durability::synced);
+    if (!latest_.id.is_start() || next_)
+      frontier_->raise({write.iteration + 1}, Durability::synced);
   }
   if (unwritten_listings_.empty()) return;
   try {

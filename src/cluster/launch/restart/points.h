@@ -7,6 +7,9 @@
 //   lines      the printed lines
 //   inputs     what `glob` and `exists` have seen since, if a file was then written
 //   N-*        a second name, or else a copy, of each staged file that is still needed
+//
+// When the job has finished, only the file `job.history` beside that folder is left: its sealed
+// `History`, if it had changes.
 #pragma once
 
 #include <chrono>
@@ -37,6 +40,16 @@ struct RestartPoint {
   job::Changes changes;                           // To its tunables since.
   TESSEL_FIELDS(id, processes, last_line, line_bytes, hash_of_lines, inputs, kept, parameters,
                 changes)
+};
+
+/// What a run from the start needs to give the same results.
+struct History {
+  static constexpr char kName[] = "job.history";
+  static std::optional<History> in(const OwnFolder& job_folder);
+
+  std::map<std::string, std::string> parameters;  // As in `RestartPoint`.
+  job::Changes changes;
+  TESSEL_FIELDS(parameters, changes)
 };
 
 /// The command's side.
@@ -82,6 +95,7 @@ class RestartPoints {
   void prepare_for(const std::vector<job::Output>& writes);
   /// For a run that has not finished, once all is published: lets the next take its outputs back.
   void record_outputs();
+  void record_history() const;
 
   bool is_due() const { return Clock::now() >= due_; }
   /// Asks the workers for a point. False if there is to be none, as in a run that has only just

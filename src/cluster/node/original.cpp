@@ -1,11 +1,11 @@
-#include "cluster/launch/copies.h"
+#include "cluster/node/original.h"
 
 #include <fmt/format.h>
 
 #include "base/files/replacing.h"
 #include "cluster/net/keys.h"
 
-namespace tessel::launch {
+namespace tessel::node {
 namespace {
 
 /// Two mounts of one directory differ in all that `stat` says.
@@ -21,22 +21,21 @@ bool is_one_directory(const OwnFolder& own, const std::filesystem::path& other) 
 
 }  // namespace
 
-void require_no_original(const Ledger& ledger, const Json& description) {
-  const std::filesystem::path original = description.value("job", "");
+void require_no_original(const OwnFolder& job, const std::filesystem::path& original) {
   const auto certificate_in = [](const std::filesystem::path& directory) {
     const std::string path = directory / "keys" / net::kCertificateFile;
     return status_if_present(path) ? read_if_present(path) : std::nullopt;
   };
-  if (original == ledger.directory()) return;
+  if (original.empty() || original == job.path()) return;
   const std::optional<std::string> certificate = certificate_in(original);
-  if (!certificate || certificate != certificate_in(ledger.directory()) ||
-      !Ledger::is_in(original) || is_one_directory(*ledger.folder(), original))
+  if (!certificate || certificate != certificate_in(job.path()) ||
+      !status_if_present(original / "job.json") || is_one_directory(job, original))
     return;
-  throw Refusal(fmt::format(
+  throw WorldError(fmt::format(
       "{0} is a copy of the job in {1}, and the two would overwrite each other's checkpoints. Run "
       "that one, or remove it if the copy is to take its place. "
       "For a second job, start afresh with another --job, perhaps from `tessel export {1}`",
-      ledger.directory().string(), original.string()));
+      job.path(), original.string()));
 }
 
-}  // namespace tessel::launch
+}  // namespace tessel::node
