@@ -26,7 +26,8 @@ std::optional<Record> latest_record(Candidates candidates, const Circumstances& 
     const bool is_superseded = !record.checkpoint.is_start() &&
                                iteration == now.witnessed.iteration &&
                                epoch.number < now.witnessed.epoch;
-    return std::tuple(iteration >= now.witnessed.iteration, !is_superseded, record.version());
+    return std::tuple(record.checkpoint.point() >= now.witnessed.point(), !is_superseded,
+                      record.version());
   };
   const Record* latest = nullptr;
   for (const Candidate& candidate : candidates) {
@@ -147,7 +148,7 @@ std::optional<job::Changes> changes_of(const Record& record, Candidates candidat
 std::string record_lacking(const JobTerms& job, const std::optional<Record>& record,
                            Candidates candidates, Candidates fit, const Circumstances& now) {
   CheckpointId checkpoint = record ? record->checkpoint : CheckpointId{};
-  if (checkpoint.iteration < now.witnessed.iteration) {
+  if (checkpoint.point() < now.witnessed.point()) {
     return fmt::format(
         "iteration {} was saved, but the machines within reach do not know of it; bring back the "
         "others",
@@ -206,7 +207,9 @@ std::optional<CheckpointId> fallback(const JobTerms& job, std::int64_t latest,
   if ((now.consent.given && complete) || now.consent.named >= latest)
     return best_within_reach(job, candidates, now);
   const std::optional<CheckpointId> proven = proven_start(job, now);
-  return proven && proven->iteration >= latest ? proven : std::nullopt;
+  return proven && proven->iteration >= latest && proven->point() >= now.witnessed.point()
+             ? proven
+             : std::nullopt;
 }
 
 /// Where the record's own voters go on from. If all have been restarted, their disks may be old,
