@@ -4,7 +4,7 @@
 
 **Cause.** Any attached client vouched for a restarted node, also one that could not know of the last save. We had taken this for part of [a bug that has no cure](unheard_save_is_forgotten.md).
 
-**Fix.** A client that has not seen the job at work, and whose directory the machines do not share, vouches only when all the voters are there. A job that was stopped needs no more than before.
+**Fix.** A client that has not seen the job at work, and whose directory the machines do not share, vouches only when all the machines are back. Our first version wanted all the voters, and so paused 2 of 36 runs of the promise check in which a machine came back with an empty disk. A job that was stopped needs no more than before.
 
 **Cost.** Such a job pauses if its submitter and all its surviving nodes were restarted, and a voter is gone for good. `--accept-older` then resumes it from the latest checkpoint within reach.
 
