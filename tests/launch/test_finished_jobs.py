@@ -100,6 +100,19 @@ def test_also_after_an_earlier_change(tessel):
         assert run(tessel, *SIMULATED, *settings).stdout == f"{total}\n"
 
 
+def test_a_change_during_such_a_run_does_not_wait_for_the_old_end(held):
+    held.write('tunable limit = 200, step = 1\nvar u: [0..9] int\niterate k in 0..limit { u += step + held(k) }\nfor i in 0..2 { write u to "u{i}.npy" }')
+    held.allow()
+    held.submit(*SIMULATED).wait()
+    (held.directory / "events").unlink()
+    (held.directory / "trace").write_text("")
+    held.allow(0)
+    run_and_kill(held, 1, *SIMULATED, "--set", "limit=300")
+    held.allow()
+    held.submit(*SIMULATED, "--set", "step=0").wait()
+    assert np.load(held.out / "u0.npy")[0] < 100
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bugs/finished_job_on_one_machine_starts_over.md")
 def test_a_finished_job_on_one_machine_goes_on_when_its_limit_is_raised(tessel):
     tessel.write("tunable limit = 130\nvar u: [0..9] int\niterate k in 0..limit { u += 1 }\nprint max(u)")

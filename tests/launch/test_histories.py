@@ -175,6 +175,16 @@ def test_a_copy_of_the_directory_is_refused_while_the_original_is_there(held):
     assert held.tessel(*copy).stdout == printed() and held.events("resumed")[-1]["iteration"] > 0
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/two_copies_without_their_original_share_stores.md")
+def test_so_is_a_second_copy_once_the_first_has_taken_its_place(held):
+    run_and_kill(held, 1, *SIMULATED, "--scratch", "scratch")
+    held.allow()
+    shutil.copytree(held.job, held.directory / "first")
+    held.job.rename(held.directory / "second")
+    for name, status in ("first", 0), ("second", 75):
+        held.tessel("run", *held.arguments("--job", name, *SIMULATED, "--scratch", "scratch"), status=status)
+
+
 @on_one_and_on_two
 @pytest.mark.parametrize("deed", ["restored", "removed"])
 def test_an_output_directory_that_was_put_back_is_told_from_a_removed_file(held, machines, deed):

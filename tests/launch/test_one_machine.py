@@ -70,3 +70,15 @@ def test_it_outlasts_reading_a_file_back_through_a_link(held):
     run_and_kill(held, 1, *ONE_MACHINE)
     held.allow()
     assert held.submit(*ONE_MACHINE).wait().stdout == "300\n"
+
+
+def test_a_run_that_was_killed_without_one_leaves_nothing_hidden_after_a_move(held):
+    options = ["--save-period", 3600, "--job", "job"]
+    project = make_project(held, "first", PROGRAM)
+    submit(held, project, *options)
+    held.run_to(20)
+    held.kill_everything()
+    moved = project.rename(held.directory / "second")
+    held.allow()
+    submit(held, moved, *options).wait()
+    assert not list(moved.rglob(".tessel-*-count"))

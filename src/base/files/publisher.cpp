@@ -136,6 +136,7 @@ bool Publisher::is_put_back(const std::string& directory) const {
 }
 
 void Publisher::remove_counts() {
+  if (!counted_job_.empty()) remove_count(output_directory_, counted_job_);
   for (const auto& [directory, count] : std::exchange(counts_, {}))
     remove_count(directory, counted_job_);
 }

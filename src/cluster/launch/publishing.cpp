@@ -385,6 +385,7 @@ void remove_hidden_files(const node::JobFolder& folder, const std::string& job,
   places.merge(node::OutputPlaces(folder).all({}));
   const std::string counted = folder->read(kOwnName).value_or(job);
   for (const std::string& place : places) {
+    if (place.empty()) continue;
     if (!job.empty()) files::remove_stages(place, job);
     files::remove_count(place, counted);
   }

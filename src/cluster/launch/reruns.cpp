@@ -92,6 +92,9 @@ Verdict judge_rerun(const Request& request, const Json& finished) {
   places.insert({finished.value("output", ""), request.job.output_directory});
   forget_outputs(ledger.folder(), node::JobDirectory(ledger.folder()).job_name(), places);
   if (rerun == Rerun::repeat_end && summary.reads_own_files) stage_kept_writes(ledger);
+  // With late values they are of another history, so no later change need follow them.
+  if (is_late)
+    for (job::Output& write : results.standing) write.iteration = -1;
   const std::string reason =
       !has_same_output ? "with another --output"
       : is_late

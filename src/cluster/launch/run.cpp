@@ -65,6 +65,12 @@ void complete_consent(protocol::Consent& consent, const RunState& last,
   }
 }
 
+std::set<std::string> known_places(const Request& request) {
+  std::set<std::string> places = request.output_places;
+  places.insert(request.job.output_directory);
+  return places;
+}
+
 bool has_pulse(const Ledger& ledger) {
   return ledger.folder()->has("pulse") && node::JobDirectory(ledger.folder()).has_pulse();
 }
@@ -266,6 +272,7 @@ class Visit {
       if (verdict.rerun == life::Rerun::from_the_start) start_again(verdict.reason);
       PublishedLog(ledger_.folder()).start_with(verdict.standing);
       late = verdict.late;
+      if (!late.empty()) shown_bytes_ = 0;
     } else if (saves) {
       settle(request_, earlier);
       require_no_original(*earlier);
@@ -281,7 +288,7 @@ class Visit {
 
       if (earlier || has_used_keys(ledger_) || ledger_.book().state().run > 0) {
         if (earlier && !finished && !has_used_keys(ledger_)) leave_unfinished_run(*earlier);
-        if (!has_used_keys(ledger_)) forget_outputs(ledger_.folder(), "", {});
+        if (!has_used_keys(ledger_)) forget_outputs(ledger_.folder(), "", known_places(request_));
         ledger_.folder()->remove(SavedOutputs::kFolder);
         if (local == LocalRerun::same_history)
           Display(request_).say(
@@ -331,6 +338,7 @@ class Visit {
   /// For one on this machine that cannot be resumed. The next may not write the same files.
   void leave_unfinished_run(const Json& earlier) {
     if (earlier.value("version", "") != version()) return;
+    node::note_places(*ledger_.folder(), places_in(earlier), places_after_move(request_, earlier));
     Json terms = earlier;
 
     for (const auto& [name, value] : request_.tuned) terms["parameters"][name] = value;
@@ -382,7 +390,9 @@ class Visit {
       remove_signs_and_drafts(ledger_.folder(), directory.job_name(),
                               files::directories_of(summary.outputs));
     } else {
-      remove_hidden_files(ledger_.folder(), "", {});
+      std::set<std::string> places = known_places(request_);
+      places.merge(files::directories_of(summary.outputs));
+      remove_hidden_files(ledger_.folder(), "", places);
     }
     const std::string log = finished_log(ledger_);
     lock_.close();
@@ -456,10 +466,9 @@ Outcome run_in_new_directory(Request& request) {
       !Ledger(request.job_folder).state().value_or(RunState{.saved = 1}).has_saved() &&
       !Ledger(request.job_folder).book().state().finish;
   if (outcome.status == ExitStatus::done || has_failed_unsaved) {
-    std::set<std::string> places = request.output_places;
-    places.insert(request.job.output_directory);
     if (has_failed_unsaved && request.job_folder->has("keys"))
-      forget_outputs(request.job_folder, node::JobDirectory(request.job_folder).job_name(), places);
+      forget_outputs(request.job_folder, node::JobDirectory(request.job_folder).job_name(),
+                     known_places(request));
     std::error_code ignored;
     fs::remove_all(directory, ignored);
   } else if (!is_done || request.saves()) {

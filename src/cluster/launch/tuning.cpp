@@ -135,6 +135,9 @@ void make_room_for_changes(const Ledger& ledger, const Values& late) {
     }
     for (auto& [name, value] : change.values)
       if (late.contains(name)) value = late.at(name);
+    // One that has only those changes nothing now, and must not hold the next one back.
+    if (!late.empty() && std::ranges::includes(late, change.values))
+      change.place = i > 0 ? changes[i - 1].place : job::Place{};
     record_change(ledger, i, change);
   }
 }
