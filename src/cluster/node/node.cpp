@@ -24,6 +24,7 @@
 #include "cluster/node/litter.h"
 #include "cluster/node/mesh.h"
 #include "cluster/node/move_watch.h"
+#include "cluster/node/original.h"
 #include "cluster/node/workers/worker.h"
 #include "cluster/protocol/machine.h"
 #include "cluster/protocol/timing.h"
@@ -144,6 +145,7 @@ class Node {
     disk_.open_earlier_copies();
     crew_.report_to(machine_.member());
     for (const OwnFolder& store : locks_) {
+      if (sees_job_) require_no_original(*directory_.folder(), store.read("job").value_or(""));
       note_unfinished(store);
       if (sees_job_) note_job_directory(store, options.job_directory);
     }
