@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import signal
 from collections import Counter
 from pathlib import Path
@@ -154,6 +155,16 @@ def test_a_stop_keeps_such_a_loops_trips(tessel, slow_pass, options):
     job.wait(status=75)
     hold.unlink()
     assert tessel(*command).stdout == "900\n" and visits(tessel)[1000] == 2
+
+
+def test_a_stop_says_so_if_the_archive_lacks_a_save_within_the_first_iteration(tessel):
+    tessel.write("", "hold")
+    job = tessel.start("run", write(tessel, SLOW_EXTERN.replace("PASS", "0")), "-n", 2, "--archive", "archive", "--save-period", 1, *SAVED)
+    job.wait_for_event(tessel.directory / "events", "saved")
+    shutil.rmtree(tessel.directory / "archive")
+    tessel.write("", "archive")
+    assert "keep these machines" in tessel("stop", "job").stderr
+    job.wait(status=75)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_loops_offer_no_save.md")

@@ -176,9 +176,12 @@ void Coordinator::tick(Halting& phase) {
 
 /// Whether other machines could not go on from the archive without the user's consent.
 bool Coordinator::needs_these_disks(const Outcome& outcome) const {
-  if (job_.archive.empty() || clients_.saved() == 0) return false;
+  const job::Point saved = clients_.witnessed().point();
+  if (job_.archive.empty() || saved == job::Point()) return false;
   const std::int64_t last = outcome.ceiling.value_or(ceiling_ ? ceiling_->iteration : 0);
-  return last < clients_.saved() || !job_.archived_at(last);
+  return std::ranges::none_of(job_.archived, [&](const CheckpointId& one) {
+    return one.iteration == last && one.point() >= saved;
+  });
 }
 
 void Coordinator::announce(Outcome outcome) {
