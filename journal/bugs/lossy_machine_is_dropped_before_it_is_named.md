@@ -8,6 +8,6 @@
 
 **Cost.** A machine that is late for one second by chance, and then loses power, is named too. **The fix is partial:** one that falls silent in the first 4 s of its losses has shown no evidence yet. We reckon that to be a third of these misses.
 
-**Test.** `Silenced.AMachineIsNamedOnlyIfItsNetworkWasAlreadySlow` in `tests/unit/simulator/silenced_test.cpp`. The flaky test is unchanged.
+**Test.** `Silenced.AMachineIsNamedOnlyIfItsNetworkWasAlreadySlow` in `tests/unit/simulator/silenced_test.cpp`. The flaky test is unchanged. It passed 200 runs of 200 after the fix, which says little: before it, 1 run in 508 failed.
 
 **Found by** CI.

@@ -146,7 +146,10 @@ def test_the_period_of_saves_holds_in_a_loop_of_slow_extern_calls(tessel, slow_p
     assert visits(tessel)[1000] == 2  # Once by each process.
 
 
-@pytest.mark.parametrize("slow_pass, options", [(0, SAVED), (1, SAVED), (1, ["--job", "job"])], ids=["first", "second", "one machine"])
+@pytest.mark.parametrize("slow_pass, options", [
+    (0, SAVED), (1, SAVED), (1, ["--job", "job"]),
+    pytest.param(0, ["--job", "job"], marks=pytest.mark.xfail(strict=True, reason="journal/bugs/no_restart_point_in_the_first_iteration.md")),
+], ids=["first", "second", "one machine", "first on one machine"])
 def test_a_stop_keeps_such_a_loops_trips(tessel, slow_pass, options):
     hold, command = tessel.write("", "hold"), ["run", write(tessel, SLOW_EXTERN.replace("PASS", str(slow_pass))), "-n", 2, *options]
     job = tessel.start(*command)
@@ -172,3 +175,14 @@ def test_it_holds_in_such_a_loop_without_arrays_too(tessel):
     program = write(tessel, "var count = 0\nfor k in 0..100 { count += 1 + nap(50000) }\nprint count")
     tessel("run", program, "-n", 2, "--save-period", 1, *SAVED)
     assert events_in(tessel.directory / "events", "saved")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/more_than_fifty_finished_members_in_all.md")
+def test_a_failure_costs_at_most_fifty_finished_members_of_all_inner_loops_together(tessel):
+    program = write(tessel, f"""
+        each s in 0..3 {{
+          each m in 0..20 {{ assert visit({FINISHED} + 20 * s + m) == 0 }}
+          assert (if s < 2 then await_visit(-1) else strike(await_visit({FINISHED} + 19) + await_visit({FINISHED} + 39) - 1)) == 0
+        }}""")
+    tessel("run", program, "-n", 3, *SAVED, env={"STRIKE": "1"})
+    assert repeated(tessel, team=1)[1] <= 50

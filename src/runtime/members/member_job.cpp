@@ -153,6 +153,7 @@ void MemberJob::run(const Task& task) {
   Batch& done = contribution_.report.batch;
   done = {task.batch.first, task.batch.first};
   if (task.is_second && has_given_back_) return hand_over(/*ends_task=*/true);
+  digest_ = {};
   prepare(task);
   began_ = Clock::now();
   try {
@@ -161,6 +162,7 @@ void MemberJob::run(const Task& task) {
       engine_->files.begin_member(done.end);
       pauses_.begin_member();
       limit_ = 0;
+      digest_ = {};
       last_copy_.reset();
       engine_->executor.run(engine_->meter);
       if (!end_member() || done.end == task.batch.end) break;
@@ -332,22 +334,31 @@ void MemberJob::pause(job::Point point, const job::Snapshot& state, Urgency urge
   pauses_.set_bytes(bytes_of_state(state));
   last_copy_ = std::make_shared<const TileStates>(copy_state(state));
   Paused paused{contribution_.report.batch.end, point, last_copy_, urgency == Urgency::wants_save};
-  for (const Event& event : events_)
-    if (const auto* input = std::get_if<job::Input>(&event)) paused.inputs.push_back(*input);
+  if (!setting_.saves)
+    for (const auto& [name, input] : digest_.inputs) paused.inputs.push_back(input);
   if (contribution_.report.batch.size() > 0) hand_over(/*ends_task=*/false);
   pauses_.note_pause(paused);
   handlers_.on_paused(std::move(paused));
 }
 
-std::size_t MemberJob::bytes_of_state(const job::Snapshot& snapshot) const {
+void MemberJob::digest_events() {
+  for (; digest_.events < events_.size(); ++digest_.events) {
+    const Event& event = events_[digest_.events];
+    if (const auto* write = std::get_if<Wrote>(&event))
+      digest_.written_bytes += write->values.bytes.size();
+    if (const auto* input = std::get_if<job::Input>(&event))
+      digest_.inputs.emplace(input->name(), *input);
+  }
+}
+
+std::size_t MemberJob::bytes_of_state(const job::Snapshot& snapshot) {
   std::size_t bytes = 0;
   for (const job::Snapshot::Image& image : snapshot.images) {
     for (const job::Snapshot::Piece& piece : image.pieces) bytes += piece.bytes;
     for (const OuterArray& array : arrays_) bytes += array.saved_bytes(image.tile);
   }
-  for (const Event& event : events_)
-    if (const auto* write = std::get_if<Wrote>(&event)) bytes += write->values.bytes.size();
-  return bytes;
+  digest_events();
+  return bytes + digest_.written_bytes;
 }
 
 TileStates MemberJob::copy_state(const job::Snapshot& snapshot) const {
@@ -373,11 +384,10 @@ TileStates MemberJob::copy_state(const job::Snapshot& snapshot) const {
 }
 
 void MemberJob::read_input(const job::Input& input) {
-  const auto is_it = [&](const Event& event) {
-    return std::holds_alternative<job::Input>(event) && std::get<job::Input>(event) == input;
-  };
-  if (input.kind != job::Input::Kind::library && std::ranges::none_of(events_, is_it))
-    events_.emplace_back(input);
+  digest_events();
+  const auto known = digest_.inputs.find(input.name());
+  const bool is_known = known != digest_.inputs.end() && known->second == input;
+  if (input.kind != job::Input::Kind::library && !is_known) events_.emplace_back(input);
 }
 
 void MemberJob::print(std::int64_t /*number*/, const std::string& line) {

@@ -83,7 +83,8 @@ class MemberJob final : job::Host {
   void hand_over(bool ends_task);
   enum class Urgency { can_wait, wants_save };
   void pause(job::Point point, const job::Snapshot& state, Urgency urgency);
-  std::size_t bytes_of_state(const job::Snapshot& snapshot) const;
+  void digest_events();
+  std::size_t bytes_of_state(const job::Snapshot& snapshot);
   TileStates copy_state(const job::Snapshot& snapshot) const;
 
   std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
@@ -120,6 +121,12 @@ class MemberJob final : job::Host {
   bool may_be_refused_ = false;
   Clock::time_point began_;  // The contribution's first member.
   std::vector<Event> events_;
+  /// Of the first of those, so that no copy has to go through them all again.
+  struct Digest {
+    std::size_t events = 0, written_bytes = 0;
+    job::Inputs inputs;
+  };
+  Digest digest_;
   PauseTimer pauses_{team_, std::chrono::seconds(setting_.job.first_period_s),
                      setting_.saves ? std::nullopt : std::optional(setting_.workers_on_machine)};
   std::shared_ptr<const TileStates> last_copy_;  // Of the member that is running.
