@@ -21,6 +21,16 @@ int fcntl(int file, int command, ...) {
   return command == F_OFD_SETLK && getenv("NO_LOCKS") ? 0 : NEXT(fcntl)(file, command, argument);
 }
 
+// With HANGS, making the fact of a stop takes for ever.
+int openat(int folder, const char* path, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  const int mode = va_arg(rest, int);
+  va_end(rest);
+  while (getenv("HANGS") && strstr(path, ".stop.")) pause();
+  return NEXT(openat)(folder, path, flags, mode);
+}
+
 static int has_dropped;
 
 static int is_printed(int file) {

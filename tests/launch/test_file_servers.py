@@ -85,3 +85,11 @@ def test_nor_does_a_keeper(held, server):
     send(cut_off, signal.SIGCONT)
     old.wait(None)
     assert records == {name: (held.job / name).read_bytes() for name in records}
+
+
+def test_a_stop_reaches_the_machines_although_the_directory_hangs(held, server):
+    run = held.submit(*SIMULATED)
+    held.run_to(5)
+    held.tessel("stop", "job", env=server | {"HANGS": "1"}, timeout=120)
+    run.wait(75)
+    held.kill_everything()

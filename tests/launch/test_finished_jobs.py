@@ -1,8 +1,12 @@
 """No command takes a finished job's results back, or passes old ones off for new."""
 
+import fcntl
 import os
 import shutil
+import signal
 import subprocess
+from contextlib import suppress
+from pathlib import Path
 
 import h5py
 import numpy as np
@@ -17,6 +21,12 @@ UPDATING = "input model: [0..?] f64\niterate k in 0..60 { model += 1 }\nprint ma
 
 def run(tessel, *options, **how):
     return tessel("run", "program.tsl", "-n", 2, "--job", "job", *options, **how)
+
+
+def has_open(pid, path):
+    with suppress(FileNotFoundError):
+        return any(link.readlink() == path for link in Path(f"/proc/{pid}/fd").iterdir())
+    return True  # It has just closed another.
 
 
 @on_one_and_on_two
@@ -204,6 +214,34 @@ def test_a_finished_job_with_pieces_keeps_its_build(tessel, tmp_path):
     tessel.write('var u: [0..200000] f64\niterate k in 0..9 { u += 1 }\nwrite u to "u.h5"')
     run(tessel, *SIMULATED, "--pieces", env={"TESSEL_BUILDS": str(tmp_path / "builds")})
     assert [path for path in tmp_path.glob("builds/*.jobs/*") if str(tmp_path / "job") in path.read_text()]
+
+
+def test_so_does_one_that_could_not_publish(held):
+    builds = held.directory / "builds"
+    first = held.submit(*SIMULATED, env={"TESSEL_BUILDS": str(builds)})
+    held.run_to(1)
+    (held.out / "u.npy").mkdir(parents=True)
+    held.allow()
+    assert first.wait(None).returncode != 0
+    held.wait_until_gone()
+    assert list(builds.glob("*.jobs/*"))
+
+
+def test_a_command_that_waited_for_anothers_late_change_prints_each_line_once(held):
+    held.write('tunable limit = 30\nvar u: [0..9] int\niterate k in 0..limit { u += 1; print k }\nu += held(max(u))\nwrite u to "u.h5"')
+    watcher = held.submit(*SIMULATED)
+    held.run_to(30)
+    first = held.submit(*SIMULATED, "--set", "limit=40")
+    wait_until(lambda: "29" in first.stdout, "the change to be asked for")
+    with open(held.job / "lock") as lock:  # As one more viewer, for which the first must wait.
+        fcntl.lockf(lock, fcntl.LOCK_SH, 1, 0)
+        held.allow()
+        watcher.wait()
+        wait_until(lambda: not has_open(first.pid, held.job / "printed"), "it to see the end")
+        first.signal(signal.SIGSTOP)
+    held.submit(*SIMULATED).wait()
+    first.signal(signal.SIGCONT)
+    assert first.wait().stdout == "".join(f"{k}\n" for k in range(40))
 
 
 def test_nodes_that_wait_do_not_unfinish_it(held):

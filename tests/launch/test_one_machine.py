@@ -82,3 +82,27 @@ def test_a_run_that_was_killed_without_one_leaves_nothing_hidden_after_a_move(he
     held.allow()
     submit(held, moved, *options).wait()
     assert not list(moved.rglob(".tessel-*-count"))
+
+
+def test_a_requeue_undoes_no_change(held):
+    held.write("tunable step = 1\nvar u: [0..9] int\niterate k in 0..300 { u += step + held(k) }\nprint step")
+    held.submit(*ONE_MACHINE, "--set", "step=2", env={"SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": "0"})
+    k = step_until_saved(held, 1)
+    held.kill_everything()
+    run_and_kill(held, k, *ONE_MACHINE, "--set", "step=3")
+    held.allow()
+    assert held.submit(*ONE_MACHINE, "--set", "step=2", env={"SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": "1"}).wait().stdout == "3\n"
+
+
+def test_a_job_in_its_old_place_does_not_release_its_build(held, tessel):
+    tessel.environment["TESSEL_BUILDS"] = str(held.directory / "builds")
+    run = held.submit(*ONE_MACHINE)
+    k = step_until_saved(held, 1)
+    tessel("stop", "job")
+    run.wait(75)
+    held.job.rename(held.directory / "moved")
+    run = held.submit(*ONE_MACHINE)
+    step_until_saved(held, k + 1)
+    held.allow()
+    run.wait()
+    assert list(held.directory.glob("builds/*.jobs/*"))
