@@ -175,7 +175,6 @@ def test_a_copy_of_the_directory_is_refused_while_the_original_is_there(held):
     assert held.tessel(*copy).stdout == printed() and held.events("resumed")[-1]["iteration"] > 0
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/two_copies_without_their_original_share_stores.md")
 def test_so_is_a_second_copy_once_the_first_has_taken_its_place(held):
     run_and_kill(held, 1, *SIMULATED, "--scratch", "scratch")
     held.allow()
