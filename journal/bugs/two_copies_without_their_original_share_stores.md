@@ -1,10 +1,10 @@
-# Two copies share their stores once the original is gone
+# Two copies shared their stores once the original was gone
 
-**Showed.** After `cp -a job a; mv job b`, both are accepted. On one scratch, the second goes on from the first one's checkpoint, and so may take over its changes to tunables.
+**Showed.** After `cp -a job a; mv job b`, both were accepted. On one scratch, the second went on from the first one's checkpoint, and so could take over its changes to tunables.
 
 **Cause.** Each finds nothing at the path in its `job.json`, and passes for a move.
 
-**Fix.** Open. A store notes the directory that last used it, so a node could call `require_no_original` with that.
+**Fix.** A store notes the directory that last used it. A node refuses to start while that is another copy of its own.
 
 **Cost.** None.
 

@@ -64,6 +64,8 @@ def test_holders_that_come_late_to_a_restart_that_may_go_back(integer_job, earli
     job = integer_job.start(machines=3, spares=2, processes=6)
     late = holders_of_tile_0(job)
     job.finish() if earlier == "finished" else job.kill_everything()
+    if earlier == "finished":
+        next(job.directory.glob("out*/a.npy")).unlink()  # So that it must repeat its end.
     job.seen, saved = len(job.events()), job.events("saved")[-1]["iteration"]
     start_again(job, set(job.nodes) - set(late), *["--accept-older"] * (earlier == "killed"))
     assert "--accept-older" not in job.wait_for("paused")["reason"]
