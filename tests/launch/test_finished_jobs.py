@@ -218,9 +218,10 @@ def test_a_finished_job_with_pieces_keeps_its_build(tessel, tmp_path):
 
 def test_so_does_one_that_could_not_publish(held):
     builds = held.directory / "builds"
+    held.write("var u: [0..9] int\niterate k in 0..30 { u += 1 }\noutput u\nu += held(max(u))\nprint max(u)")
     first = held.submit(*SIMULATED, env={"TESSEL_BUILDS": str(builds)})
-    held.run_to(1)
-    (held.out / "u.npy").mkdir(parents=True)
+    wait_until(lambda: list(held.out.glob(".tessel-*/1-*u.npy")), "the write")
+    (held.out / "u.npy").mkdir()
     held.allow()
     assert first.wait(None).returncode != 0
     held.wait_until_gone()

@@ -1,6 +1,7 @@
 """A restart point outlasts what a checkpoint does."""
 
 import numpy as np
+import pytest
 
 from held import printed
 from lives import ONE_MACHINE, run_and_kill, step_until_saved
@@ -64,10 +65,11 @@ def test_a_run_from_the_start_repeats_the_changes(held):
     assert held.submit(*ONE_MACHINE).wait().stdout == first == f"{np.load(held.out / 'u.npy')[0]}\n"
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/late_link_to_an_own_file_spoils_the_restart_point.md")
 def test_it_outlasts_reading_a_file_back_through_a_link(held):
     held.write('var u, v: [0..9] int = 5\nwrite u to "u.npy"\niterate k in 0..300 { u += 1 + held(k) }\nread v from "link.npy"\nprint max(u - v)')
-    (held.directory / "link.npy").symlink_to("out/u.npy")
     run_and_kill(held, 1, *ONE_MACHINE)
+    (held.directory / "link.npy").symlink_to("out/u.npy")  # After the write, so the job has kept no copy.
     held.allow()
     assert held.submit(*ONE_MACHINE).wait().stdout == "300\n"
 
