@@ -66,6 +66,8 @@ class Table : public BufferedSource {
     }
   }
 
+  const TableLayout& layout() const { return layout_; }
+
  private:
   void survey(std::vector<Column> columns, ColumnChoice choice) {
     for (const auto& [name, patterns] : patterns_)
@@ -230,6 +232,11 @@ class Table : public BufferedSource {
 };
 
 }  // namespace
+
+TableLayout layout_of_table(std::unique_ptr<ByteSource> contents, const std::string& choices,
+                            const Type& wanted) {
+  return Table(std::move(contents), choices, wanted).layout();
+}
 
 std::unique_ptr<DenseSource> open_table(std::unique_ptr<ByteSource> contents,
                                         const std::string& choices, const Declared& array) {

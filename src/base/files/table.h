@@ -12,4 +12,9 @@ namespace tessel::files {
 std::unique_ptr<DenseSource> open_table(std::unique_ptr<ByteSource> contents,
                                         const std::string& choices, const Declared& array);
 
+struct TableLayout;
+/// As `open_table` finds it, for elements of that type.
+TableLayout layout_of_table(std::unique_ptr<ByteSource> contents, const std::string& choices,
+                            const Type& wanted);
+
 }  // namespace tessel::files
