@@ -140,7 +140,7 @@ FileToRead choose_file(Worker& worker, const plan::File& file) {
   const auto meant =
       worker.written.meant_by(has_path ? output_location(worker, file) : as_input, as_input);
   if (meant.write == 0) {
-    worker.written.note_input(as_input);
+    worker.written.note_input(as_input, !file.start.empty());
     FileToRead chosen{as_input, true,
                       files::bound_input(worker.job.bindings, file.name) ? "" : file.name};
     for (const plan::Read* read : plan::reads_of(worker.plan))

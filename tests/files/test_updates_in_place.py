@@ -147,7 +147,7 @@ def test_a_write_that_would_lose_an_array_is_refused_before_the_work(tessel, tmp
 def test_columns_that_were_not_read_are_not_lost(tessel, tmp_path, way, name):
     (tmp_path / "picks.csv").write_text("station,time\nANMO,1.5\n")
     (tmp_path / "numbers.csv").write_text("event,time\n7,1.5\n")
-    np.save(tmp_path / "picks.npy", picks := np.ones(1, [("event", "i8"), ("time", "f8")]))
+    np.save(tmp_path / "picks.npy", picks := np.ones(1, [("station", "S4"), ("time", "f8")]))
     with h5py.File(tmp_path / "picks.h5", "w") as file:
         file["picks"] = picks
     before = (tmp_path / name).read_bytes()
@@ -157,13 +157,39 @@ def test_columns_that_were_not_read_are_not_lost(tessel, tmp_path, way, name):
 
 
 @pytest.mark.parametrize("before, after", [
-    ("time,event\n1.5,7\n", "event,time\n7,2.5\n"),
-    ("Picks of May\nEvent;Time (s)\n7;1,5\n# doubtful\n8;2\n# end", "Picks of May\nEvent;Time (s)\n7;2.5\n# doubtful\n8;3\n# end\n"),
+    ("time,event\n1.5,7\n", "time,event\n2.5,7\n"),
+    ("2020 survey\ntime,event\n(ms),(-)\n0,1\n", "2020 survey\ntime,event\n(ms),(-)\n1,1\n"),
+    ("event,time\n", "event,time\n"),
+    ("Picks of May\nEvent;Time (s)\n7;1,5\n# doubtful\n8;2\n# end", "Picks of May\nEvent;Time (s)\n7;2,5\n# doubtful\n8;3\n# end\n"),
 ])
 def test_a_table_that_was_read_whole_keeps_its_titles_and_comments(tessel, tmp_path, before, after):
     (tmp_path / "picks.csv").write_text(before)
     tessel("run", tessel.write('input picks: [0..?] (event: int, time: f64)\npicks.time += 1\nwrite picks to "picks.csv"'), "--interpret")
     assert (tmp_path / "picks.csv").read_text() == after
+
+
+@pytest.mark.parametrize("way", [["--interpret"], ["-n", 2]], ids=str)
+@pytest.mark.parametrize("before, reading, written, after", [
+    ("x,y\n1,2\n", '[0..?] (x: f64, y: f64) from "t.csv"', "(z = t.x + 2, x = t.x, y = t.y)", "x,y,z\n1,2,3\n"),
+    ("1\n\n3\n", '[0..?] f64 from "t.csv:empty_rows=nan"', "2 * t", "2\nnan\n6\n"),
+    ("x;y\n1,5;2,0625\n", '[0..?, 0..?] f64 from "t.csv"', "2 * t", "x;y\n3;4,1250\n"),
+    ("x,y\n1,2\n3,4\n", '[0..?] (x: f64, y: f64) from "t.csv:x=1"', "t", None),
+    ("5\n6\n7\n", '[0..2] f64 from "t.csv" at 1', "t", None),
+])
+def test_a_table_is_updated_as_it_was_read(tessel, tmp_path, way, before, reading, written, after):
+    (tmp_path / "t.csv").write_text(before)
+    run = tessel("run", tessel.write(f'input t: {reading}\nlet u = {written}\nwrite u to "t.csv"'), *way, status=0 if after else 1)
+    assert (tmp_path / "t.csv").read_text() == (after or before) and (after or "some of its rows" in run.stderr)
+
+
+def test_a_part_does_not_take_the_place_of_the_whole(tessel, tmp_path):
+    np.save(tmp_path / "t.npy", np.ones(9))
+    assert "some of its elements" in tessel("run", tessel.write('input t: [0..2] f64 from "t.npy" at 1\nwrite t to "t.npy"'), status=1).stderr
+
+
+def test_a_cube_does_not_take_the_geometry_of_a_line(tmp_path):
+    segyio.tools.from_array2D(str(tmp_path / "x.sgy"), np.ones((6, 4), "f4"))
+    assert "its headers describe the shape" in refusal_of(tmp_path / "x.sgy", np.ones((2, 3, 4)))
 
 
 def test_a_starting_model_is_replaced_in_spite_of_output_only_on_request(tessel, tmp_path):

@@ -47,6 +47,9 @@ void mark_as_if_merged(const std::string& draft, std::int64_t offset, const Loca
 /// Whether those marks depend on the values, so that room cannot be made without them.
 bool is_marked_by_its_values(const std::string& placement);
 
+/// The names of a compound dataset's fields, also of those that are no numbers.
+std::vector<std::string> fields_of_dataset(const Location& location);
+
 /// As the program named it.
 std::string dataset_of(const std::string& placement);
 

@@ -47,6 +47,22 @@ std::vector<std::string> names_of_one_entry(const Location& location,
   return names;
 }
 
+std::vector<std::string> names_of_fields(const Location& location) {
+  const auto& h5 = hdf5();
+  hdf5_gate::admit(location.path);
+  const Hdf5Id file(h5.H5Fopen(location.path.c_str(), kHdf5ReadOnly, hdf5_file_access()));
+  const std::optional<Hdf5Id> dataset = find_dataset(file, location.dataset);
+  if (!dataset) return {};
+  const Hdf5Id type(h5.H5Dget_type(*dataset));
+  std::vector<std::string> names;
+  for (int i = 0; i < h5.H5Tget_nmembers(type); ++i) {
+    char* const name = h5.H5Tget_member_name(type, i);
+    names.emplace_back(name ? name : "");
+    h5.H5free_memory(name);
+  }
+  return names;
+}
+
 void harden_other_names(hid_t file, const std::string& name, hid_t dataset) {
   const auto& h5 = hdf5();
   for (const std::string& other : links_in(file, /*only_hard=*/false)) {

@@ -14,6 +14,9 @@ std::pair<unsigned long, haddr_t> identity_of(hid_t object);
 std::vector<std::string> names_of_one_entry(const Location& location,
                                             std::vector<std::string> names);
 
+/// As `fields_of_dataset` there.
+std::vector<std::string> names_of_fields(const Location& location);
+
 /// Makes hard links of the soft links to the dataset, but for `name`, which is about to be
 /// replaced.
 void harden_other_names(hid_t file, const std::string& name, hid_t dataset);

@@ -79,6 +79,12 @@ struct MarkAsIfMerged {
   TESSEL_FIELDS(draft, old)
 };
 
+/// Gives the names of `fields_of_dataset`.
+struct ListFields {
+  OpenDataset where;
+  TESSEL_FIELDS(where)
+};
+
 /// Gives a MatlabVariable.
 struct FindMatlabVariable {
   OpenDataset where;
@@ -86,7 +92,7 @@ struct FindMatlabVariable {
 };
 
 using Hdf5Request = std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases,
-                                 PlaceDataset, FindMatlabVariable, MarkAsIfMerged>;
+                                 PlaceDataset, FindMatlabVariable, MarkAsIfMerged, ListFields>;
 
 /// Answers the library's question about a borrowed file. As pread, it stops at the file's end.
 std::string read_borrowed(const std::shared_ptr<Loan>& loan, std::string_view question);

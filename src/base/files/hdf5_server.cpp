@@ -48,6 +48,11 @@ class Server {
     mark_like(mark.draft, mark.old.location.path);
     return encoding::encode(true);
   }
+  std::string operator()(const ListFields& list) {
+    if (list.where.borrowed_bytes)
+      hdf5_gate::borrow(list.where.location.path, *list.where.borrowed_bytes);
+    return encoding::encode(names_of_fields(list.where.location));
+  }
 
  private:
   std::optional<Hdf5Dataset> dataset_;

@@ -45,6 +45,13 @@ void mark_as_if_merged(const std::string& draft, std::int64_t offset, const Loca
   // The publisher will refuse the dataset, and say why.
 }
 
+std::vector<std::string> fields_of_dataset(const Location& location) {
+  ListFields request{{location}};
+  if (location.loan) request.where.borrowed_bytes = location.loan->size();
+  return Hdf5Process(std::bind_front(read_borrowed, location.loan))
+      .ask_for<std::vector<std::string>>(request);
+}
+
 bool is_marked_by_its_values(const std::string& placement) {
   return encoding::decode<PlaceDataset>(placement).value().item.is_integer();
 }

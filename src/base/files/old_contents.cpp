@@ -13,7 +13,7 @@
 #include "base/files/lender.h"
 #include "base/files/reader.h"
 #include "base/files/segy_writer.h"
-#include "base/files/table_writer.h"
+#include "base/files/write_table.h"
 #include "base/files/zip_archive.h"
 
 namespace tessel::files {
@@ -39,23 +39,27 @@ std::vector<std::string> named_arrays_in(InputFile file) try {
   return {};  // Nobody can read it.
 }
 
-bool has_more_fields(const Location& old, const Declared& array) try {
-  return describe(old).element.fields.size() > element_of(array.element).fields.size();
-} catch (const UserError&) {
-  return false;  // There is no such array.
+constexpr std::string_view kPart = " at";
+
+[[noreturn]] void refuse_to_lose(const Location& output, std::string_view what) {
+  refuse(output, fmt::format("the program writes back only some of its {}, and the others would be "
+                             "lost. Write to another file",
+                             what));
 }
 
-bool has_more_cells(const Location& old, const Declared& array) try {
-  if (!open_old(old)) return false;
-  const Declared numbers{.element = {Type::Kind::f64}, .shape = Shape(2)};
-  const std::int64_t rows = measure(old, numbers, 0), width = measure(old, numbers, 1);
-  std::int64_t replaced_rows = 0;
-  read_text(old, [&](ByteSource& text) { replaced_rows = rows_of_numbers_in(text); });
-  const bool is_vector = rows == 1 && array.shape == Shape{width};
-  return replaced_rows != rows ||
-         (width > std::ssize(element_of(array.element).fields) * array.columns() && !is_vector);
+/// Bytes that belong to no number are text, or may be.
+bool has_other_fields(const Element& held, const Element& written) {
+  return held.is_record() &&
+         (packed_bytes(held) < held.bytes ||
+          std::ranges::any_of(held.fields, [&](const Element::Field& field) {
+            return std::ranges::count(written.fields, field.name, &Element::Field::name) == 0;
+          }));
+}
+
+std::optional<Description> describe_if_there(const Location& old) try {
+  return describe(old);
 } catch (const UserError&) {
-  return true;  // It has more than numbers.
+  return std::nullopt;
 }
 
 }  // namespace
@@ -95,17 +99,55 @@ void expect_no_other_arrays(const Location& output, const Location& old) {
                fmt::join(names | std::views::take(20), ", ")));
 }
 
-void expect_whole_update(const Location& output, const Declared& array, const Location& old) {
+std::string reading_of(const Location& input, bool is_of_a_part) {
+  const bool is_hdf5 = input_format_by_ending(input.path) == Format::hdf5;
+  return (is_hdf5 ? full_name(input.meant_dataset()) : input.dataset) +
+         std::string(is_of_a_part ? kPart : "");
+}
+
+TableForm form_to_keep(const Location& output, const Declared& array, const Location& old,
+                       const Readings& readings) {
+  if (!open_old(old)) return {array, separator_for(output)};
+  std::string_view lost = "columns";
+  for (const std::string& reading : readings.empty() ? Readings{""} : readings) {
+    const bool is_part = reading.ends_with(kPart);
+    const auto layout =
+        layout_of_old(old, reading.substr(0, reading.size() - (is_part ? kPart.size() : 0)), array);
+    if (!layout && readings.empty()) return {array, separator_for(output)};
+    if (!layout) continue;
+    if (layout->chooses_rows() || (is_part && array.rows() < layout->rows))
+      lost = "rows";
+    else if (const std::optional<TableForm> form = form_of_update(old, *layout, array))
+      return *form;
+  }
+  refuse_to_lose(output, lost);
+}
+
+void expect_whole_update(const Location& output, const Declared& array, const Location& old,
+                         const Readings& readings) {
   const Format format = format_of(output);
+  if (format == Format::table) form_to_keep(output, array, old, readings);
+  if (format != Format::npy && format != Format::hdf5) return;
   Location replaced = old;
-  if (format == Format::hdf5) replaced.dataset = dataset_to_write(output, array);
-  const bool may_be_records =
-      format == Format::npy || (format == Format::hdf5 && element_of(array.element).is_record());
-  if (may_be_records ? has_more_fields(replaced, array)
-                     : format == Format::table && has_more_cells(old, array))
-    refuse(output,
-           "the program reads only some of its columns, and the others would be lost. Write to "
-           "another file");
+  if (format == Format::hdf5) replaced.dataset = full_name(dataset_to_write(output, array));
+  const Element written = element_of(array.element);
+  const bool is_part = readings.contains(replaced.dataset + std::string(kPart)) &&
+                       !readings.contains(replaced.dataset);
+  if (format == Format::hdf5 && !is_part && !readings.contains(replaced.dataset)) return;
+  const std::optional<Description> held = describe_if_there(replaced);
+  if (!held) return;
+  const auto is_lost = [&](const std::string& name) {
+    return std::ranges::count(array.element.field_names, name) == 0;
+  };
+  if (format == Format::npy ? has_other_fields(held->element, written)
+                            : held->element.is_record() &&
+                                  (array.element.field_names.empty()
+                                       ? held->element.fields.size() > written.fields.size()
+                                       : std::ranges::any_of(fields_of_dataset(replaced), is_lost)))
+    refuse_to_lose(output, "columns");
+  if (is_part && volume(held->shape) * held->element.fields.size() >
+                     volume(array.shape) * written.fields.size())
+    refuse_to_lose(output, "elements");
 }
 
 void expect_one_array_in_npz(const Location& output, const std::string& earlier) {

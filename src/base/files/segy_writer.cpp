@@ -208,15 +208,16 @@ bool SegyWriter::keeps_headers_of(const InputFile& old) const {
 }
 
 void SegyWriter::copy_under_headers(const FileDescriptor& draft, const InputFile& old,
-                                    const FileDescriptor& out) const {
+                                    const FileDescriptor& out, bool was_read) const {
   const SegyTraces held(old);
   Shape shape = array_.shape.size() > 2 ? cube_of_segy(old) : Shape();
   if (!shape.empty() && shape[2] == 1 && array_.shape.size() == 3) shape.pop_back();
-  // Line numbers in other bytes than the standard's look like one line, or like none.
-  const bool is_cube = !shape.empty() && shape[0] > 1 && shape[1] > 1;
-  if (!is_cube) shape = {held.count};
+  // A program that has read the file may have found its line numbers in other bytes.
+  const bool is_by_traces =
+      array_.shape.size() < 3 || (was_read && (shape.empty() || shape[0] == 1 || shape[1] == 1));
+  if (is_by_traces || shape.empty()) shape = {held.count};
   shape.push_back(held.samples);
-  if (shape != (is_cube ? array_.shape : Shape{traces_, samples_}))
+  if (shape != (is_by_traces ? Shape{traces_, samples_} : array_.shape))
     throw Malformed(fmt::format(
         "its headers describe the shape {}, and would be lost or wrong with this array's {}. Write "
         "to another file, or remove that one",

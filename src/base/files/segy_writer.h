@@ -26,7 +26,7 @@ class SegyWriter {
   /// Of `old`, only the samples and their format change. Throws Malformed if the array does not
   /// fit.
   void copy_under_headers(const FileDescriptor& draft, const InputFile& old,
-                          const FileDescriptor& out) const;
+                          const FileDescriptor& out, bool was_read) const;
 
  private:
   std::int64_t trace_offset(std::int64_t trace) const;

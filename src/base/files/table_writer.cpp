@@ -5,11 +5,8 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
-#include <map>
 
 #include "base/files/elements.h"
-#include "base/files/table_cursor.h"
-#include "base/files/table_lines.h"
 #include "base/files/table_numbers.h"
 #include "base/types/values.h"
 
@@ -34,50 +31,17 @@ void append(fmt::memory_buffer& text, Number number, const std::byte* stored) {
   return number.bytes == 4 ? as(std::int32_t()) : as(std::int64_t());
 }
 
-/// Nothing unless the line is all numbers and missing values.
-std::optional<char> separator_of_row(std::string_view line) {
-  Cells cells;
-  if (is_blank(line) || is_comment(line)) return std::nullopt;
-  for (const char separator : kSeparators)
-    if (split_cells(line, separator, cells) && (cells.size() > 1 || separator == ' ') &&
-        std::ranges::none_of(cells, is_text))
-      return separator;
-  return std::nullopt;
+void append_cell(fmt::memory_buffer& text, Number number, const std::byte* stored,
+                 const TableForm& form) {
+  const std::size_t start = text.size();
+  append(text, number, stored);
+  const std::span cell(text.data() + start, text.size() - start);
+  if (form.has_decimal_commas) std::ranges::replace(cell, '.', ',');
+  if ((form.has_decimal_commas || form.separator == ';') &&
+      may_be_thousands({cell.data(), cell.size()}))
+    text.push_back('0');
+  text.push_back(form.separator);
 }
-
-/// What a table holds beside its numbers.
-struct Notes {
-  void read(ByteSource& old, bool has_several_columns) {
-    TableCursor cursor(old, {});
-    for (std::int64_t rows = 0; const std::optional<std::string_view> line = cursor.next_line();) {
-      const std::optional<char> found = separator_of_row(*line);
-      if (!found && *line != kEmptyTable) lines.emplace(rows, *line);
-      if (found && rows++ == 0 && has_several_columns) separator = *found;
-    }
-  }
-
-  /// An old header stays if it has the fields in their order.
-  void name_columns(const Element& element) {
-    std::vector<std::string> names, wanted;
-    for (const Element::Field& field : element.fields)
-      wanted.push_back(plain_name(names.emplace_back(field.name)));
-    const std::string header = fmt::format("{}", fmt::join(names, {&separator, 1}));
-    bool has_header = false;
-    for (auto& [row, line] : lines) {
-      std::vector<std::string> found;
-      for (const std::string_view name :
-           names_in(is_comment(line) ? uncommented(line) : line, separator))
-        if (!name.empty()) found.push_back(plain_name(name));
-      if (!std::ranges::is_permutation(found, wanted)) continue;
-      if (found != wanted) line = header;
-      has_header = true;
-    }
-    if (!has_header) lines.emplace(0, header);
-  }
-
-  char separator;
-  std::multimap<std::int64_t, std::string> lines;  // By the row that they come before.
-};
 
 /// Whether a reader could take the first of these rows for the columns' numbers.
 bool would_be_doubted(std::string_view text, char separator) {
@@ -103,15 +67,8 @@ void expect_fit_for_table(const Declared& array) {
       throw Malformed("a table holds no complex numbers. Write `(re = real(z), im = imag(z))`");
 }
 
-std::int64_t rows_of_numbers_in(ByteSource& table) {
-  TableCursor cursor(table, {});
-  std::int64_t rows = 0;
-  while (const auto line = cursor.next_line()) rows += separator_of_row(*line) ? 1 : 0;
-  return rows;
-}
-
-void copy_to_table(const Declared& array, char separator, const FileDescriptor& draft,
-                   const FileDescriptor& out, ByteSource* old) {
+void copy_to_table(const Declared& array, TableForm form, const FileDescriptor& draft,
+                   const FileDescriptor& out) {
   const Element element = element_of(array.element);
   fmt::memory_buffer text;
   const auto end_line = [&] { text[text.size() - 1] = '\n'; };
@@ -119,12 +76,12 @@ void copy_to_table(const Declared& array, char separator, const FileDescriptor& 
     out.write(std::string_view(text.data(), text.size()));
     text.clear();
   };
-  Notes notes{separator};
-  if (old) notes.read(*old, element.fields.size() * array.columns() > 1);
-  if (!array.element.field_names.empty()) notes.name_columns(element);
+  std::vector<std::size_t> offsets{0};
+  for (const Element::Field& field : element.fields)
+    offsets.push_back(offsets.back() + field.number.bytes);
   const auto add_notes_before = [&](std::int64_t row) {
-    while (!notes.lines.empty() && notes.lines.begin()->first <= row)
-      text.append(notes.lines.extract(notes.lines.begin()).mapped() + '\n');
+    while (!form.notes.empty() && form.notes.begin()->first <= row)
+      text.append(form.notes.extract(form.notes.begin()).mapped() + '\n');
   };
   add_notes_before(0);
   flush();
@@ -137,17 +94,15 @@ void copy_to_table(const Declared& array, char separator, const FileDescriptor& 
     stored.resize(std::min(step, count - done) * bytes);
     draft.read_at(done * bytes, stored);
     for (const std::byte* next = stored.data(); next != stored.data() + stored.size();) {
-      for (const Element::Field& field : element.fields) {
-        append(text, field.number, next);
-        text.push_back(notes.separator);
-        next += field.number.bytes;
-      }
+      for (const std::size_t field : form.order)
+        append_cell(text, element.fields[field].number, next + offsets[field], form);
+      next += bytes;
       if (++done % columns != 0) continue;
       end_line();
       add_notes_before(done / columns);
     }
     if (done <= step && count > columns && array.element.field_names.empty() &&
-        would_be_doubted({text.data(), text.size()}, notes.separator))
+        would_be_doubted({text.data(), text.size()}, form.separator))
       out.write(" ");
   }
   add_notes_before(INT64_MAX);

@@ -4,7 +4,7 @@
 
 #include "base/file.h"
 #include "base/files/shapes.h"
-#include "base/files/source.h"
+#include "base/files/table_update.h"
 
 namespace tessel::files {
 
@@ -12,11 +12,7 @@ namespace tessel::files {
 void expect_fit_for_table(const Declared& array);
 
 /// Each number gets the fewest digits that give it back. Only records get a header.
-/// If the array updates the table `old`, that keeps its separator, and the lines that are no rows.
-void copy_to_table(const Declared& array, char separator, const FileDescriptor& draft,
-                   const FileDescriptor& out, ByteSource* old = nullptr);
-
-/// Those that such an update replaces.
-std::int64_t rows_of_numbers_in(ByteSource& table);
+void copy_to_table(const Declared& array, TableForm form, const FileDescriptor& draft,
+                   const FileDescriptor& out);
 
 }  // namespace tessel::files

@@ -93,7 +93,8 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
   naming(location_, [&] {
     expect_writable(location_, array_);
     if (options_.old) expect_no_other_arrays(location_, *options_.old);
-    if (options_.old && options_.is_update) expect_whole_update(location_, array_, *options_.old);
+    if (options_.old && !options_.readings.empty())
+      expect_whole_update(location_, array_, *options_.old, options_.readings);
     file_ = std::make_unique<Temporary>(options_.instead, temporary_options(location_, options_));
     address_.data_offset = start_file(*file_, location_, array_, options_);
   });
@@ -119,7 +120,8 @@ bool Draft::publish_with_old_contents() {
   if (!segy.keeps_headers_of(*old)) return false;
   Temporary finished(options_.instead, temporary_options(location_, options_));
   naming(location_, [&] {
-    segy.copy_under_headers(open_draft(file_->path(), O_RDONLY), *old, finished.file());
+    segy.copy_under_headers(open_draft(file_->path(), O_RDONLY), *old, finished.file(),
+                            !options_.readings.empty());
   });
   finished.publish();
   return true;
@@ -133,19 +135,21 @@ void Draft::publish() {
   if (!lists_entries(format) && format != Format::table) return file_->publish();
   const FileDescriptor entries = open_draft(file_->path(), O_RDONLY);
   Temporary finished(options_.instead, temporary_options(location_, options_));
-  const auto finish = [&](ByteSource* old) {
-    if (format == Format::table)
-      copy_to_table(array_, separator_for(location_), entries, finished.file(), old);
-    else if (format == Format::npz)
-      SparseDraft(array_, address_.entries).copy_to_npz(path_to(entries), finished.path());
-    else
-      SparseDraft(array_, address_.entries).copy_to_matrix_market(entries, finished.file(), old);
+  const std::optional<Location> old = options_.readings.empty() ? std::nullopt : options_.old;
+  const auto copy_matrix = [&](ByteSource* updated) {
+    SparseDraft(array_, address_.entries).copy_to_matrix_market(entries, finished.file(), updated);
   };
-  if (options_.is_update && options_.old && open_old(*options_.old) &&
-      format_of_input(*options_.old) == format)
-    read_text(*options_.old, [&](ByteSource& old) { finish(&old); });
+  if (format == Format::table)
+    copy_to_table(array_,
+                  old ? form_to_keep(location_, array_, *old, options_.readings)
+                      : TableForm(array_, separator_for(location_)),
+                  entries, finished.file());
+  else if (format == Format::npz)
+    SparseDraft(array_, address_.entries).copy_to_npz(path_to(entries), finished.path());
+  else if (old && open_old(*old) && format_of_input(*old) == format)
+    read_text(*old, [&](ByteSource& text) { copy_matrix(&text); });
   else
-    finish(nullptr);
+    copy_matrix(nullptr);
   finished.publish();
 }
 

@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/file.h"
@@ -47,7 +48,7 @@ struct DraftOptions {
   /// The file that the output will replace or be added to, if it can be seen from here. It need not
   /// exist. What it holds beside the array is kept, or the draft is refused (old_contents.h).
   std::optional<Location> old;
-  bool is_update = false;     // The program has read that file.
+  std::set<std::string> readings;  // The program's, of that file (`reading_of`).
   bool is_read_back = false;  // The program may read this draft in place of the published file.
 };
 

@@ -201,9 +201,10 @@ std::uint64_t WrittenFiles::stamp_for_publisher(const files::Location& location)
   return status ? files::lasting_stamp(*status) : 0;
 }
 
-void WrittenFiles::note_input(const files::Location& location) {
+void WrittenFiles::note_input(const files::Location& location, bool is_of_a_part) {
   const std::string entry = entry_of(location.path);
   read_.insert(entry);
+  inputs_.stamps[{entry, ":" + files::reading_of(location, is_of_a_part)}] = 0;
   if (is_resident_) return;
   if (const std::uint64_t stamp = host_.saves() ? 0 : stamp_for_publisher(location))
     inputs_.stamps[{entry, ""}] =
@@ -290,8 +291,17 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
           .durability = host_.outlet() && is_shared() ? Durability::synced : Durability::cached,
           .placement = &write_.placement,
           .old = old_file(entry),
-          .is_update = read_.contains(entry),
+          .readings = readings_of(entry),
           .is_read_back = write_.is_kept};
+}
+
+std::set<std::string> WrittenFiles::readings_of(const std::string& entry) const {
+  std::set<std::string> readings;
+  for (auto key = inputs_.stamps.lower_bound({entry, ":"});
+       key != inputs_.stamps.end() && key->first.first == entry; ++key)
+    readings.insert(key->first.second.substr(1));
+  if (readings.empty() && read_.contains(entry)) readings.emplace();  // The project has moved.
+  return readings;
 }
 
 /// What the current write replaces, if that can be seen from here.

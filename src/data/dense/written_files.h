@@ -38,7 +38,7 @@ class WrittenFiles {
     std::map<std::string, std::uint64_t> identities;
     std::map<std::uint64_t, std::string> first_paths;
     /// For `job::Output::input_stamp`, by `entry_of` and dataset: others may change the rest of an
-    /// HDF5 file.
+    /// HDF5 file. A key whose dataset is a colon and a `files::reading_of` only notes that reading.
     std::map<std::pair<std::string, std::string>, std::uint64_t> stamps;
     TESSEL_FIELDS(paths, identities, first_paths, stamps)
   };
@@ -78,7 +78,7 @@ class WrittenFiles {
   /// Where to read such a write, until `end_read`.
   files::Location begin_read(const files::WriteTable::Meant& meant);
   void end_read() { folder_.reset(); }
-  void note_input(const files::Location& location);
+  void note_input(const files::Location& location, bool is_of_a_part = false);
 
   /// These go round each write.
   /// A replay might make this write as many as `leeway` iterations later.
@@ -113,6 +113,7 @@ class WrittenFiles {
   std::string entry_of(const std::string& path) const;
   void follow_links();
   std::uint64_t stamp_for_publisher(const files::Location& location) const;
+  std::set<std::string> readings_of(const std::string& entry) const;
   std::string deliver_base();
   void record_write(bool is_delivered);
   void index(std::size_t place);

@@ -173,7 +173,9 @@ files::Location Interpreter::input_location(const tree::File& file) {
       table_.meant_by(from(settings_.output_directory), from(settings_.input_directory));
   table_.expect_found(meant);
   refuse_other_members_file(meant.location);
-  if (meant.write == 0) read_.insert(files::entry_of(meant.location.path));
+  if (meant.write == 0)
+    read_[files::entry_of(meant.location.path)].insert(
+        files::reading_of(meant.location, !file.start.empty()));
   return meant.location;
 }
 
@@ -273,7 +275,7 @@ Flow Interpreter::run(const tree::Write& stmt, Span) {
   if (files::format_of(location) == files::Format::npz)
     files::expect_one_array_in_npz(location, std::exchange(matrices_[entry], location.name));
   files::write_array(location, describe(stmt.array, shape_of(source.region)),
-                     source.elements.data(), {.is_update = read_.contains(entry)});
+                     source.elements.data(), {.readings = read_[entry]});
   outcome_.outputs.push_back(location.path);
   note_write(location);
   return Flow::next;

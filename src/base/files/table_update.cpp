@@ -1,0 +1,108 @@
+#include "base/files/table_update.h"
+
+#include <algorithm>
+
+#include "base/files/old_contents.h"
+#include "base/files/table.h"
+#include "base/files/table_numbers.h"
+
+namespace tessel::files {
+namespace {
+
+/// Returns the names of the fields that the table lacks, which go last. Nothing if a column has no
+/// field.
+std::optional<std::vector<std::string>> put_in_order(const TableLayout& layout,
+                                                     const Element& element,
+                                                     std::vector<std::size_t>& order) {
+  const std::size_t none = element.fields.size();
+  std::vector<std::string> added;
+  order.assign(layout.width, none);
+  for (std::size_t field = 0; field < none; ++field) {
+    const auto columns =
+        columns_called(Cells(layout.names.begin(), layout.names.end()), element.fields[field].name);
+    if (!columns.empty() && columns[0] < layout.width && order[columns[0]] == none) {
+      order[columns[0]] = field;
+    } else {
+      order.push_back(field);
+      added.push_back(element.fields[field].name);
+    }
+  }
+  return std::ranges::count(order, none) == 0 ? std::optional(added) : std::nullopt;
+}
+
+std::multimap<std::int64_t, std::string> notes_in(ByteSource& contents, const TableLayout& layout) {
+  std::multimap<std::int64_t, std::string> notes;
+  TableCursor cursor(contents, {});
+  for (std::int64_t rows = 0; const std::optional<std::string_view> line = cursor.next_line();) {
+    if (rows < layout.rows && cursor.place().lines > layout.places[0].lines &&
+        layout.role_of(*line) == TableLayout::Role::row) {
+      cursor.whole_row(*line, layout.separator);
+      ++rows;
+    } else if (*line != kEmptyTable) {
+      notes.emplace(rows < layout.rows || rows == 0 ? rows : INT64_MAX, *line);
+    }
+  }
+  return notes;
+}
+
+}  // namespace
+
+TableForm::TableForm(const Declared& array, char separator) : separator(separator) {
+  std::string header;
+  for (const Element::Field& field : element_of(array.element).fields) {
+    header += order.empty() ? field.name : separator + field.name;
+    order.push_back(order.size());
+  }
+  if (!array.element.field_names.empty()) notes.emplace(0, header);
+}
+
+std::optional<TableLayout> layout_of_old(const Location& old, const std::string& choices,
+                                         const Declared& array) {
+  // The array may have gained fields since it was read.
+  const Type number{Type::Kind::f64};
+  std::vector<Type> types{array.element};
+  for (const std::string& name : array.element.field_names)
+    types.push_back({.kind = array.element.kind, .fields = {number}, .field_names = {name}});
+  types.push_back(number);
+  for (const Type& type : types) {
+    try {
+      if (auto file = open_old(old))
+        return layout_of_table(contents_of(std::move(*file)), choices, type);
+    } catch (const Malformed&) {
+      continue;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<TableForm> form_of_update(const Location& old, const TableLayout& layout,
+                                        const Declared& array) {
+  TableForm form(array, layout.width > 1 ? layout.separator : separator_for(old));
+  std::optional<InputFile> file = open_old(old);
+  if (!file) return form;
+  form.has_decimal_commas = layout.has_commas && form.separator != ',';
+  auto notes = notes_in(*contents_of(std::move(*file)), layout);
+  if (!array.element.field_names.empty() && !layout.header.empty()) {
+    const auto added = put_in_order(layout, element_of(array.element), form.order);
+    if (!added) return std::nullopt;
+    for (auto& [row, line] : notes) {
+      const bool is_header = line == layout.header;
+      if (added->empty() || line.empty() || (!is_header && line != layout.units)) continue;
+      line.erase(line.find_last_not_of(form.separator) + 1);
+      for (const std::string& name : *added) line += form.separator + (is_header ? name : "(-)");
+    }
+  } else {
+    const std::size_t width = form.order.size() * array.columns();
+    const bool is_vector = layout.rows == 1 && array.shape == Shape{std::int64_t(layout.width)};
+    if (layout.rows > 0 && width < layout.width && !is_vector) return std::nullopt;
+    // A line above the rows may be a header, which would no longer fit.
+    for (auto& [row, line] : notes)
+      if ((width != layout.width || !form.notes.empty()) && !is_blank(line) && !is_comment(line))
+        line.insert(0, "# ");
+    notes.merge(form.notes);
+  }
+  form.notes = std::move(notes);
+  return form;
+}
+
+}  // namespace tessel::files

@@ -1,0 +1,30 @@
+// An array that replaces the numbers of a table which the program has read.
+#pragma once
+
+#include <map>
+
+#include "base/files/table_layout.h"
+
+namespace tessel::files {
+
+/// All of a table's text but its numbers.
+struct TableForm {
+  /// That of a new table.
+  TableForm(const Declared& array, char separator);
+
+  char separator;
+  bool has_decimal_commas = false;
+  std::vector<std::size_t> order;                  // The element's field for each column.
+  std::multimap<std::int64_t, std::string> notes;  // By the row that they come before.
+};
+
+/// As a reading with those `choices` found it. Nothing if it has none of the array's columns.
+std::optional<TableLayout> layout_of_old(const Location& old, const std::string& choices,
+                                         const Declared& array);
+
+/// The old table's columns in their order, then any new ones, and every line that is no row.
+/// Nothing if the array lacks one of its columns.
+std::optional<TableForm> form_of_update(const Location& old, const TableLayout& layout,
+                                        const Declared& array);
+
+}  // namespace tessel::files
