@@ -1,7 +1,6 @@
 """Open bugs that rest on what a format or its library can say. Each has a file in journal/bugs."""
 
 import h5py
-import netCDF4
 import numpy as np
 import pytest
 from machines import PACER, Pace
@@ -46,13 +45,3 @@ def test_a_negative_zero_reads_back_from_a_list_of_entries(tessel, tmp_path, nam
     np.save(tmp_path / "a.npy", [[-0.0, 1]])
     tessel("run", tessel.write(f'input a: [0..1, 0..2] f64\nwrite a to "{name}"\nread a from "{name}"\noutput b = a'), "--interpret")
     assert np.signbit(np.load(tmp_path / "b.npy")[0, 0])
-
-
-@pytest.mark.xfail(strict=True, reason="grown_netcdf_dimension_is_read_at_its_old_length")
-def test_a_variable_is_as_long_as_the_dimension_that_the_job_has_grown(tessel, tmp_path):
-    with netCDF4.Dataset(tmp_path / "m.nc", "w") as file:
-        file.createDimension("t", None)
-        for name in "ab":
-            file.createVariable(name, "f8", ["t"])[:] = [1, 2]
-    program = tessel.write('let a: [0..4] f64 = 9\nwrite a to "m.nc"\ninput b: [0..?] f64 from "m.nc"\nprint size(b)')
-    assert tessel("run", program, "-n", 1).stdout == "4\n"

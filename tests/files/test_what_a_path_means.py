@@ -214,3 +214,14 @@ def test_a_new_input_on_the_submitter_is_kept_by_a_run_that_replaces_the_old(tes
     machines.pace.release(1)
     machines.finish()
     assert sorted(np.load(path)[0] for path in machines.data.glob("*.npy")) == [3, 77]
+
+
+@pytest.mark.parametrize("loop", ["for", pytest.param("each", marks=pytest.mark.xfail(strict=True))])
+def test_a_variable_is_not_read_at_its_old_length_after_its_dimension_has_grown(tessel, tmp_path, loop):
+    with netCDF4.Dataset(tmp_path / "m.nc", "w") as file:
+        file.createDimension("t", None)
+        for name in "ab":
+            file.createVariable(name, "f8", ["t"])[:] = [1, 2]
+    program = tessel.write(f'param n = 2\n{loop} k in 0..1 {{ let a: [0..n] f64 = 9\nwrite a to "m.nc"\ninput b: [0..?] f64 from "m.nc"\nprint size(b) }}')
+    assert tessel("run", program, "-n", 1).stdout == "2\n"
+    assert "made its dimension longer" in tessel("run", program, "-n", 1, "--set", "n=4", status=1).stderr

@@ -50,6 +50,10 @@ bool is_marked_by_its_values(const std::string& placement);
 /// The names of a compound dataset's fields, also of those that are no numbers.
 std::vector<std::string> fields_of_dataset(const Location& location);
 
+/// Throws a UserError if one of these writes, which are still to be added to the input's file, will
+/// make that NetCDF variable longer.
+void expect_same_length(const Location& input, const std::vector<std::string>& placements);
+
 /// As the program named it.
 std::string dataset_of(const std::string& placement);
 

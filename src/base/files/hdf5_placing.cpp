@@ -370,6 +370,20 @@ class Placing {
 
 }  // namespace
 
+std::string write_that_lengthens(const Location& input, const std::vector<PlaceDataset>& writes) {
+  hdf5_gate::admit(input.path);
+  const Hdf5Id file(hdf5().H5Fopen(input.path.c_str(), kHdf5ReadOnly, hdf5_file_access()));
+  const auto variable = find_dataset(file, stored_name(file, input.meant_dataset()));
+  if (!variable || !has_dimensions(*variable) ||
+      !(is_netcdf(input) || is_made_as_netcdf(*variable)))
+    return "";
+  for (const PlaceDataset& write : writes)
+    if (const auto other = find_dataset(file, stored_name(file, write.name));
+        other && grows_with(*variable, *other, write.shape))
+      return write.name;
+  return "";
+}
+
 void mark_like(const PlaceDataset& draft, const std::string& old_path) {
   hdf5_gate::admit(old_path);
   const Hdf5Id old_file(hdf5().H5Fopen(old_path.c_str(), kHdf5ReadOnly, hdf5_file_access()));

@@ -85,14 +85,22 @@ struct ListFields {
   TESSEL_FIELDS(where)
 };
 
+/// See `expect_same_length`.
+struct FindLengthening {
+  OpenDataset where;
+  std::vector<PlaceDataset> writes;
+  TESSEL_FIELDS(where, writes)
+};
+
 /// Gives a MatlabVariable.
 struct FindMatlabVariable {
   OpenDataset where;
   TESSEL_FIELDS(where)
 };
 
-using Hdf5Request = std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases,
-                                 PlaceDataset, FindMatlabVariable, MarkAsIfMerged, ListFields>;
+using Hdf5Request =
+    std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases, PlaceDataset,
+                 FindMatlabVariable, MarkAsIfMerged, ListFields, FindLengthening>;
 
 /// Answers the library's question about a borrowed file. As pread, it stops at the file's end.
 std::string read_borrowed(const std::shared_ptr<Loan>& loan, std::string_view question);

@@ -13,17 +13,21 @@ namespace {
 
 constexpr char kWord[] = "--hdf5-sandbox";
 
+void borrow_if_lent(const OpenDataset& open) {
+  if (open.borrowed_bytes) hdf5_gate::borrow(open.location.path, *open.borrowed_bytes);
+}
+
 class Server {
  public:
   std::string operator()(const OpenDataset& open) {
-    if (open.borrowed_bytes) hdf5_gate::borrow(open.location.path, *open.borrowed_bytes);
+    borrow_if_lent(open);
     dataset_.emplace(open.location, open.unpack, open.as_written);
     return encoding::encode(
         DatasetHeader{dataset_->shape(), dataset_->element(), dataset_->describe_packing()});
   }
   std::string operator()(const FindMatlabVariable& find) {
     const OpenDataset& open = find.where;
-    if (open.borrowed_bytes) hdf5_gate::borrow(open.location.path, *open.borrowed_bytes);
+    borrow_if_lent(open);
     return encoding::encode(find_matlab_variable(open.location));
   }
   std::string operator()(const Box& box) { return dataset_.value().read(box); }
@@ -43,15 +47,17 @@ class Server {
     return encoding::encode(place_dataset(place));
   }
   std::string operator()(const MarkAsIfMerged& mark) {
-    if (mark.old.borrowed_bytes)
-      hdf5_gate::borrow(mark.old.location.path, *mark.old.borrowed_bytes);
+    borrow_if_lent(mark.old);
     mark_like(mark.draft, mark.old.location.path);
     return encoding::encode(true);
   }
   std::string operator()(const ListFields& list) {
-    if (list.where.borrowed_bytes)
-      hdf5_gate::borrow(list.where.location.path, *list.where.borrowed_bytes);
+    borrow_if_lent(list.where);
     return encoding::encode(names_of_fields(list.where.location));
+  }
+  std::string operator()(const FindLengthening& find) {
+    borrow_if_lent(find.where);
+    return encoding::encode(write_that_lengthens(find.where.location, find.writes));
   }
 
  private:

@@ -1,5 +1,6 @@
 // The writing half of hdf5.h: has the library make room, which workers then fill directly.
 #include <fcntl.h>
+#include <fmt/core.h>
 
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_requests.h"
@@ -50,6 +51,22 @@ std::vector<std::string> fields_of_dataset(const Location& location) {
   if (location.loan) request.where.borrowed_bytes = location.loan->size();
   return Hdf5Process(std::bind_front(read_borrowed, location.loan))
       .ask_for<std::vector<std::string>>(request);
+}
+
+void expect_same_length(const Location& input, const std::vector<std::string>& placements) try {
+  FindLengthening request{{input}};
+  for (const std::string& placement : placements)
+    request.writes.push_back(encoding::decode<PlaceDataset>(placement).value());
+  if (input.loan) request.where.borrowed_bytes = input.loan->size();
+  const auto name =
+      Hdf5Process(std::bind_front(read_borrowed, input.loan)).ask_for<std::string>(request);
+  if (!name.empty())
+    throw UserError(
+        fmt::format("cannot read {} from {}: the job has made its dimension longer, by writing {}. "
+                    "Read it before that write",
+                    input.meant_dataset(), input.path, name));
+} catch (const Malformed&) {
+  // Whoever reads it will say what is wrong.
 }
 
 bool is_marked_by_its_values(const std::string& placement) {

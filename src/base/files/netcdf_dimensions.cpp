@@ -146,6 +146,17 @@ void attach_dimensions(hid_t variable, const std::vector<Hdf5Id>& dimensions) {
   write_text(variable, kChosenDimensions, "by its shape");
 }
 
+bool grows_with(hid_t variable, hid_t other, const Shape& shape) {
+  const auto all_of = [](hid_t one) {
+    return is_dimension(one) ? References{reference_to(one)} : dimensions_of(one);
+  };
+  const References own = all_of(variable), others = all_of(other);
+  for (std::size_t d = 0; d < std::min(others.size(), shape.size()); ++d)
+    if (std::ranges::count(own, others[d]) > 0 && shape[d] > length_of(follow(other, others[d])))
+      return !has_attribute(other, kChosenDimensions);
+  return false;
+}
+
 void detach_chosen_dimensions(hid_t variable) {
   if (!has_attribute(variable, kChosenDimensions)) return;
   const auto is_it = [own = reference_to(variable)](const User& user) {

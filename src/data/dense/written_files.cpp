@@ -137,6 +137,12 @@ files::WriteTable::Meant WrittenFiles::meant_by(const files::Location& as_output
   if (!has_written(as_output.path) && !has_written(as_input.path)) identify_if_lent(as_input.path);
   const files::WriteTable::Meant meant = table_.meant_by(as_output, as_input);
   table_.expect_found(meant);
+  if (meant.write == 0 && !is_resident_ && has_written(as_input.path)) {
+    std::vector<std::string> placements;
+    for (const auto& [dataset, place] : files_.at(entry_of(as_input.path)).latest)
+      placements.push_back(list_[place].placement);
+    files::expect_same_length(with_loan(as_input), placements);
+  }
   return meant;
 }
 
@@ -304,15 +310,19 @@ std::set<std::string> WrittenFiles::readings_of(const std::string& entry) const 
   return readings;
 }
 
+files::Location WrittenFiles::with_loan(files::Location location) const {
+  if (is_lent(location.path))
+    location.loan = host_.lender()->open(location, host_.lender()->stamp_of(location.path).bytes);
+  return location;
+}
+
 /// What the current write replaces, if that can be seen from here.
 std::optional<files::Location> WrittenFiles::old_file(const std::string& entry) const {
   files::Location old{write_.file.path};
   const bool is_own = files_.contains(entry) && !write_.waits && !is_resident_;
   if (is_own && files::format_of(old) != files::Format::segy) return std::nullopt;
   if (!is_shared() && !read_.contains(entry) && !write_.is_kept) return std::nullopt;
-  if (!is_shared() && is_lent(old.path))
-    old.loan = host_.lender()->open(old, host_.lender()->stamp_of(old.path).bytes);
-  return old;
+  return is_shared() ? old : with_loan(old);
 }
 
 /// The submitter need not have a copy of an input, but its other datasets must be kept.

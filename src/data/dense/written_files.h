@@ -114,6 +114,7 @@ class WrittenFiles {
   void follow_links();
   std::uint64_t stamp_for_publisher(const files::Location& location) const;
   std::set<std::string> readings_of(const std::string& entry) const;
+  files::Location with_loan(files::Location location) const;
   std::string deliver_base();
   void record_write(bool is_delivered);
   void index(std::size_t place);
