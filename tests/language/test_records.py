@@ -45,6 +45,16 @@ MEANINGS = {
         generic("fn up_to(k: int) = sum[j in R where j <= k](x[j]); [i in R] y = up_to(i)"),
         "[100 300]",
     ),
+    "total_in_a_closure": (generic("fn plus(k: int) = k + sum(x); [i in R] y = plus(i)"), "[303 304]"),
+    "index_in_a_lambda": (
+        "fn weigh<R>(x: [R] f64, w: fn) = sum[j in R](w(j) * x[j])\n" + generic("[i in R] y = weigh(x, fn(j: int) = f64(j <= i))"),
+        "[100 300]",
+    ),
+    "literals_for_two_f32s": (
+        "region A = [0..3]\nregion B = [0..3]\nvar a, c: [A] f32 = 1.7\nvar b: [B] f32 = 1.3\n"
+        "for k in 0..9 { (a, b) *= (0.1, 0.7); c *= 0.1 }\nprint all(a == c)",
+        "true",
+    ),
     "numbers_for_two_lengths": ("var a: [0..3] f64 = 1\n(ramp, a) *= (2, 3)\nprint ramp, a", "[2 4] [3 3 3]"),
     "reduction_of_all_fields": (generic("[i in R] y = i + sum[j in R](x[j])"), "[303 304]"),
     "size_of_one_field": (generic("let all = size(R); [R] y = 10 * all + size(region_of(x))"), "[42 42]"),
@@ -97,6 +107,7 @@ REFUSALS = {
     "profile_without_a_name": ("var a: [0..n] f64\nlet (p, q) = (ramp, a)" + ADD, "give it subscripts"),
     "default_for_each_field": ("fn f(a: f64, b: f64 = negate(ramp)) = a + b\nprint f(m)", "give that argument"),
     "element_of_one_field": (generic("fn below(v: T) = count(x < v); [R] y = below(x)"), "pass the index too"),
+    "one_field_and_all": (generic("fn share(k: int) = x[k] / sum(x); [i in R] y = share(i)"), "of all the fields first"),
     "sparse_inout": ("fn f(inout w: sparse [X] f64) { w *= inf }\nf(ramp)", "exactly its type"),
 }
 

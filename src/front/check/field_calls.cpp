@@ -1,5 +1,6 @@
 #include "front/check/field_calls.h"
 
+#include "front/check/free_names.h"
 #include "front/check/groups.h"
 #include "front/tree/walk.h"
 
@@ -8,14 +9,26 @@ namespace {
 
 using Narrow = std::function<Entity(const Group&)>;
 
-/// With `narrow` applied to each generic group that it is or has captured.
-Entity narrowed(Entity entity, const Narrow& narrow) {
+/// With `narrow` applied to each generic group that it is or has captured. A call such as `norm(x)`
+/// that cannot depend on the index goes on seeing all the fields.
+Entity narrowed(const Context& context, Entity entity, const Narrow& narrow) {
   if (const auto* group = std::get_if<Group>(&entity); group && group->shape.is_generic)
     return narrow(*group);
   if (auto* function = std::get_if<FunctionName>(&entity); function && function->captures) {
     std::vector<Capture> captures = *function->captures;
-    for (Capture& capture : captures)
-      capture.symbol.entity = narrowed(std::move(capture.symbol.entity), narrow);
+    FreeNames uses =
+        uses_of_names(context, function->declared ? *function->declared : *function->syntax);
+    for (Capture& capture : captures) {
+      const NameUse use = uses[capture.name];
+      if (use.is_in_closed_call && !use.is_elsewhere) continue;
+      const auto refuse = [&](const Group&) -> Entity {
+        throw Mistake("several-fields", function->syntax->name.span,
+                      "this function needs both one field of `{}` and all of them", capture.name)
+            .help("compute what it needs of all the fields first, with `let`");
+      };
+      capture.symbol.entity = narrowed(context, std::move(capture.symbol.entity),
+                                       use.is_in_closed_call ? Narrow(refuse) : narrow);
+    }
     function->captures = std::make_shared<const std::vector<Capture>>(std::move(captures));
   }
   return entity;
@@ -31,11 +44,16 @@ void keep_to_own_field(Context& context, FunctionName& callee,
     return follows_index(value, context.names.pass->own_indices);
   };
   bool has_index = false, has_element = false;
-  for (const auto& argument : arguments)
-    if (const Expr* value = argument ? std::get_if<Expr>(&argument->entity) : nullptr) {
+  const std::function<void(const Entity&)> look_at = [&](const Entity& entity) {
+    if (const auto* function = std::get_if<FunctionName>(&entity); function && function->captures)
+      for (const Capture& capture : *function->captures) look_at(capture.symbol.entity);
+    if (const Expr* value = std::get_if<Expr>(&entity)) {
       has_index |= is_own(*value);
       has_element |= find_expr(*value, is_own) != nullptr;
     }
+  };
+  for (const auto& argument : arguments)
+    if (argument) look_at(argument->entity);
   if (!has_element) return;
   const auto narrow = [&](const Group& group) {
     if (has_index) return in_turn(context, group, call);
@@ -45,10 +63,10 @@ void keep_to_own_field(Context& context, FunctionName& callee,
         .help(
             "for the one field, pass the index too; for all, compute what it needs of them first");
   };
-  callee = std::get<FunctionName>(narrowed(callee, narrow));
+  callee = std::get<FunctionName>(narrowed(context, callee, narrow));
   for (std::size_t i = 0; i < arguments.size(); ++i)
     if (arguments[i] && parameters[i].type.kind != syntax::TypeExpr::Kind::group)
-      arguments[i]->entity = narrowed(std::move(arguments[i]->entity), narrow);
+      arguments[i]->entity = narrowed(context, std::move(arguments[i]->entity), narrow);
 }
 
 }  // namespace tessel::check

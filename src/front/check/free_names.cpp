@@ -21,6 +21,11 @@ class Finder {
     return std::move(found_);
   }
 
+  FreeNames find_uses(const syntax::Function& function) && {
+    tells_closed_calls_ = true;
+    return std::move(*this).find(function);
+  }
+
   template <class Written>
   FreeNames find(const Written& written) && {
     const Pushed scope(scopes_);
@@ -52,6 +57,7 @@ class Finder {
   void use(const std::string& name, bool is_read) {
     if (find_own(name, true)) return;
     found_[name].is_read |= is_read && !find_own(name);
+    (is_in_closed_call_ ? found_[name].is_in_closed_call : found_[name].is_elsewhere) = true;
   }
 
   void store(const Syntax& target) {
@@ -99,7 +105,14 @@ class Finder {
       if (item.is_clause()) visit(item);
   }
 
+  bool is_closed(const Syntax& call) const {
+    return std::ranges::none_of(free_names(context_, call),
+                                [&](const auto& use) { return find_own(use.first) != nullptr; });
+  }
+
   void visit_call(const Syntax& call) {
+    const Temporarily closed(is_in_closed_call_,
+                             is_in_closed_call_ || (tells_closed_calls_ && is_closed(call)));
     const Pushed scope(scopes_);
     const Syntax& callee = call.operands[0];
     const Syntax& name = callee.kind == Kind::subscript ? callee.operands[0] : callee;
@@ -208,6 +221,7 @@ class Finder {
   const Context& context_;
   std::deque<std::map<std::string, Own>> scopes_;
   FreeNames found_;
+  bool tells_closed_calls_ = false, is_in_closed_call_ = false;
 };
 
 }  // namespace
@@ -222,6 +236,10 @@ FreeNames free_names(const Context& context, const Syntax& written) {
 
 FreeNames free_names(const Context& context, const syntax::TypeExpr& type) {
   return Finder(context).find(type);
+}
+
+FreeNames uses_of_names(const Context& context, const syntax::Function& function) {
+  return Finder(context).find_uses(function);
 }
 
 }  // namespace tessel::check

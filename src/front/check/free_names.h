@@ -9,6 +9,9 @@ namespace tessel::check {
 struct NameUse {
   bool is_read = false;    // Otherwise it is only called, or names a type.
   bool is_stored = false;  // It is assigned to, or passed where it may be `inout`.
+  /// From `uses_of_names` only. A closed call, such as `norm(x)`, uses none of the function's own
+  /// names.
+  bool is_in_closed_call = false, is_elsewhere = false;
 };
 using FreeNames = std::map<std::string, NameUse>;
 
@@ -16,5 +19,6 @@ using FreeNames = std::map<std::string, NameUse>;
 FreeNames free_names(const Context& context, const syntax::Function& function);
 FreeNames free_names(const Context& context, const Syntax& written);
 FreeNames free_names(const Context& context, const syntax::TypeExpr& type);
+FreeNames uses_of_names(const Context& context, const syntax::Function& function);
 
 }  // namespace tessel::check

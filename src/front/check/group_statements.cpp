@@ -197,6 +197,16 @@ bool assign_from_group(Context& context, const syntax::Assign& statement, Span s
       throw Mistake("bad-pattern", target.span,
                     "beside whole arrays, a target cannot have subscripts")
           .help("assign to it in a statement of its own");
+    // A literal takes its target's precision only where it is written.
+    const std::vector<Syntax>& parts = statement.value.operands;
+    if (statement.value.kind == Syntax::Kind::tuple && parts.size() == group->fields->size() &&
+        parts.size() == statement.target.operands.size())
+      for (std::size_t i = 0; i < parts.size(); ++i) {
+        const ArrayExpr& part = (*group->fields)[i];
+        if (&target == &statement.target.operands[i] && parts[i].kind != Syntax::Kind::named &&
+            is_value(part) && std::get<Expr>(part.entity).op == Op::literal)
+          return check_assign(context, {target, statement.op, parts[i]}, span);
+      }
     check_assign(context, {target, statement.op, Passed(context, entity, value.span).name}, span);
   });
   return true;
