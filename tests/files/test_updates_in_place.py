@@ -174,12 +174,16 @@ def test_a_table_that_was_read_whole_keeps_its_titles_and_comments(tessel, tmp_p
     ("1\n\n3\n", '[0..?] f64 from "t.csv:empty_rows=nan"', "2 * t", "2\nnan\n6\n"),
     ("x;y\n1,5;2,0625\n", '[0..?, 0..?] f64 from "t.csv"', "2 * t", "x;y\n3;4,1250\n"),
     ("x,y\n1,2\n3,4\n", '[0..?] (x: f64, y: f64) from "t.csv:x=1"', "t", None),
+    ("x,y,\n1,2,good\n", '[0..?] (x: f64, y: f64) from "t.csv"', "t", None),
+    ("x y\n1 2 # noisy\n3 4\n", '[0..?] (x: f64, y: f64) from "t.csv"', "t", "x y\n1 2 # noisy\n3 4\n"),
+    ("x;y\n1;2\n", '[0..?, 0..?] f64 from "t.csv:decimal=comma"', "t / 2", "x;y\n0,5;1\n"),
+    ("T,y\n1,2\n", '[0..?] (T: f64, y: f64) from "t.csv"', "(t = 9 * t.T, T = t.T, y = t.y)", "T,y,t\n1,2,9\n"),
     ("5\n6\n7\n", '[0..2] f64 from "t.csv" at 1', "t", None),
 ])
 def test_a_table_is_updated_as_it_was_read(tessel, tmp_path, way, before, reading, written, after):
     (tmp_path / "t.csv").write_text(before)
     run = tessel("run", tessel.write(f'input t: {reading}\nlet u = {written}\nwrite u to "t.csv"'), *way, status=0 if after else 1)
-    assert (tmp_path / "t.csv").read_text() == (after or before) and (after or "some of its rows" in run.stderr)
+    assert (tmp_path / "t.csv").read_text() == (after or before) and (after or "would be lost" in run.stderr)
 
 
 def test_a_part_does_not_take_the_place_of_the_whole(tessel, tmp_path):

@@ -17,7 +17,13 @@ std::optional<std::vector<std::string>> put_in_order(const TableLayout& layout,
   const std::size_t none = element.fields.size();
   std::vector<std::string> added;
   order.assign(layout.width, none);
+  for (std::size_t column = 0; column < std::min(layout.width, layout.names.size()); ++column)
+    if (std::ranges::count(layout.names, layout.names[column]) == 1)  // Exact names come first.
+      order[column] =
+          std::ranges::find(element.fields, layout.names[column], &Element::Field::name) -
+          element.fields.begin();
   for (std::size_t field = 0; field < none; ++field) {
+    if (std::ranges::count(order, field) > 0) continue;
     const auto columns =
         columns_called(Cells(layout.names.begin(), layout.names.end()), element.fields[field].name);
     if (!columns.empty() && columns[0] < layout.width && order[columns[0]] == none) {
@@ -30,19 +36,28 @@ std::optional<std::vector<std::string>> put_in_order(const TableLayout& layout,
   return std::ranges::count(order, none) == 0 ? std::optional(added) : std::nullopt;
 }
 
-std::multimap<std::int64_t, std::string> notes_in(ByteSource& contents, const TableLayout& layout) {
-  std::multimap<std::int64_t, std::string> notes;
+/// False if a row has a cell beyond the columns, which would be lost.
+bool take_notes(ByteSource& contents, const TableLayout& layout,
+                std::multimap<std::int64_t, std::string>& notes,
+                std::map<std::int64_t, std::string>& remarks) {
+  Cells cells;
   TableCursor cursor(contents, {});
   for (std::int64_t rows = 0; const std::optional<std::string_view> line = cursor.next_line();) {
     if (rows < layout.rows && cursor.place().lines > layout.places[0].lines &&
         layout.role_of(*line) == TableLayout::Role::row) {
-      cursor.whole_row(*line, layout.separator);
+      const std::string_view row = cursor.whole_row(*line, layout.separator);
+      split_cells(row, layout.separator, cells);
+      while (!cells.empty() && cells.back().empty()) cells.pop_back();
+      if (cells.size() > layout.width) return false;
+      const std::size_t end = cells.empty() ? 0 : cells.back().end() - row.begin();
+      if (const std::size_t mark = row.find('#', end); mark != std::string_view::npos)
+        remarks[rows] = row.substr(mark);
       ++rows;
     } else if (*line != kEmptyTable) {
       notes.emplace(rows < layout.rows || rows == 0 ? rows : INT64_MAX, *line);
     }
   }
-  return notes;
+  return true;
 }
 
 }  // namespace
@@ -66,8 +81,11 @@ std::optional<TableLayout> layout_of_old(const Location& old, const std::string&
   types.push_back(number);
   for (const Type& type : types) {
     try {
-      if (auto file = open_old(old))
-        return layout_of_table(contents_of(std::move(*file)), choices, type);
+      std::optional<InputFile> file = open_old(old);
+      if (!file) break;
+      TableLayout layout = layout_of_table(contents_of(std::move(*file)), choices, type);
+      layout.has_commas |= choices.find("decimal=comma") != std::string::npos;
+      return layout;
     } catch (const Malformed&) {
       continue;
     }
@@ -80,8 +98,13 @@ std::optional<TableForm> form_of_update(const Location& old, const TableLayout& 
   TableForm form(array, layout.width > 1 ? layout.separator : separator_for(old));
   std::optional<InputFile> file = open_old(old);
   if (!file) return form;
+  // One column shows no separator. A new one must be neither its decimal mark nor in its header.
+  if (layout.width == 1 &&
+      (layout.has_commas || layout.header.find(form.separator) != std::string::npos))
+    form.separator = ';';
   form.has_decimal_commas = layout.has_commas && form.separator != ',';
-  auto notes = notes_in(*contents_of(std::move(*file)), layout);
+  std::multimap<std::int64_t, std::string> notes;
+  if (!take_notes(*contents_of(std::move(*file)), layout, notes, form.remarks)) return std::nullopt;
   if (!array.element.field_names.empty() && !layout.header.empty()) {
     const auto added = put_in_order(layout, element_of(array.element), form.order);
     if (!added) return std::nullopt;

@@ -16,6 +16,7 @@ struct TableForm {
   bool has_decimal_commas = false;
   std::vector<std::size_t> order;                  // The element's field for each column.
   std::multimap<std::int64_t, std::string> notes;  // By the row that they come before.
+  std::map<std::int64_t, std::string> remarks;     // By the row that they end.
 };
 
 /// As a reading with those `choices` found it. Nothing if it has none of the array's columns.
