@@ -17,7 +17,7 @@ def as_array(value):
     while fields_of(first) is None and _is_list(first) and len(first) > 0:
         first, rank = first[0], rank + 1
     if _is_frame(first):
-        return np.array([as_array(item[list(first.columns)] if _is_frame(item) else item) for item in value])
+        return np.array([as_array(item[list(first.columns)] if _is_frame(item) and _has_labels(first) else item) for item in value])
     if names := fields_of(first):
         return as_records({name: as_array(_field(value, name, rank)) for name in names}, rank)
     value = _unmasked(value)

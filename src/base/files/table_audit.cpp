@@ -148,10 +148,14 @@ class Totals {
     bool is_leading = true;
     for (std::size_t i = 0; i < cells.size(); is_leading = is_leading && cells[i].empty(), ++i) {
       if (cells[i].size() < 3 || initial_of(cells[i]) == kDigit) continue;
-      const bool is_remark = !is_leading && std::ranges::count(cells[i], ' ') > 1;
+      const bool is_remark =
+          !is_leading && std::ranges::count(cells[i], ' ') > 1 &&
+          !is_among(first_word(cells[i].substr(cells[i].find(' ') + 1)), "for of in");
       const bool is_total = !is_remark && says_total(cells[i]);
-      const bool is_statistic = is_leading && says_statistic(cells[i]) &&
-                                !(i < first_row.size() && says_statistic(first_row[i]));
+      // In capitals, MIN or STD is as likely a station.
+      const bool lists_statistics = i < first_row.size() && says_statistic(first_row[i]) &&
+                                    std::islower(static_cast<unsigned char>(first_row[i][1])) != 0;
+      const bool is_statistic = is_leading && says_statistic(cells[i]) && !lists_statistics;
       if (!is_total && !is_statistic) continue;
       const Label label{line, std::string(cells[i])};
       const bool is_out_of_place = (i < first_row.size() && is_number(first_row[i])) ||

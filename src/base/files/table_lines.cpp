@@ -118,6 +118,13 @@ bool is_unit(std::string_view cell) {
 bool is_prose(const Cells& words) {
   for (std::size_t i = 0; i < words.size(); ++i) {
     if (words[i].ends_with(':') || words[i] == "-" || words[i].ends_with('=')) return true;
+    if (const std::size_t sign = words[i].find('=');
+        sign != kNone && is_number(words[i].substr(sign + 1)))
+      return true;
+    // By itself, `per` may name a period.
+    if (i > 0 && words[i - 1] == "per" &&
+        is_among(words[i], "station shot event layer trace sample second day km"))
+      return true;
     // Among very short names, or in `bx by` and `in out`, these words are names too.
     const bool is_inside = i > 0 && i + 1 < words.size() &&
                            std::max(words[i - 1].size(), words[i + 1].size()) > 2 &&
