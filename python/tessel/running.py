@@ -224,7 +224,7 @@ def _save(value, stem, lasting):
 def _for_saving(matrix: Any) -> Any:
     """SciPy would add repeated entries in their own type, however narrow."""
     by_rows = matrix.tocsr()
-    adds_narrowly = matrix.format == "coo" and by_rows.nnz < matrix.nnz and matrix.dtype not in (np.bool_, np.float64, np.complex128)
+    adds_narrowly = matrix.format == "coo" and by_rows.nnz < matrix.nnz and matrix.dtype not in (np.float64, np.complex128)
     return matrix if adds_narrowly else by_rows
 
 
