@@ -4,7 +4,7 @@
 
 **Cause.** Both wrote a fact first, with no limit of time.
 
-**Fix.** A child process writes it, and is left behind after 20 s. A thread would not do, since it would keep the command from exiting.
+**Fix.** A child process writes it, and is left behind after 20 s. A thread would not do, since it would keep the command from exiting. The first fix missed a third write, the note of the stop's save, which only a frozen file system showed.
 
 **Cost.** A fork for each such command.
 

@@ -37,4 +37,18 @@ std::optional<std::string> answer_of_child(const std::function<std::string()>& w
   return text;
 }
 
+void write_in_time(const std::string& directory, const std::function<void()>& write) {
+  const auto attempt = [&]() -> std::string {
+    try {
+      write();
+      return "";
+    } catch (const std::runtime_error& error) {
+      return error.what();
+    }
+  };
+  const std::string trouble =
+      answer_of_child(attempt, std::chrono::seconds(20)).value_or(directory + " does not answer");
+  if (!trouble.empty()) throw WorldError(trouble);
+}
+
 }  // namespace tessel::launch

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/overloaded.h"
+#include "cluster/launch/child.h"
 #include "cluster/launch/desk.h"
 #include "cluster/node/mesh.h"
 
@@ -104,7 +105,7 @@ class Inquiry {
   /// The machines are leaving, and this command may be the only one that has heard of their save.
   void note_save(const protocol::Witness& saved) const try {
     if (memory_->witnessed.generation > 0 && saved.iteration > memory_->witnessed.iteration)
-      directory_.book().note_save({saved});
+      write_in_time(directory_.folder()->path(), [&] { directory_.book().note_save({saved}); });
   } catch (const WorldError&) {
     // The job has stopped all the same, and no iteration is named.
   }

@@ -21,21 +21,6 @@ constexpr char kStopped[] = "stopped; the same `tessel run` resumes the job";
 
 bool has_had_nodes(const Ledger& ledger) { return ledger.folder()->has("addresses"); }
 
-/// The machines may be well while the job's directory hangs, and must still be asked and told.
-void write_in_time(const Ledger& ledger, const std::function<void()>& write) {
-  const auto attempt = [&]() -> std::string {
-    try {
-      write();
-      return "";
-    } catch (const std::runtime_error& error) {
-      return error.what();
-    }
-  };
-  const std::string trouble = answer_of_child(attempt, std::chrono::seconds(20))
-                                  .value_or(ledger.directory().string() + " does not answer");
-  if (!trouble.empty()) throw WorldError(trouble);
-}
-
 /// And no rerun is under way.
 bool is_finished(const Ledger& ledger) {
   const RunState run = ledger.state().value_or(RunState{});
@@ -71,7 +56,7 @@ bool add_what_is_witnessed(protocol::Status& status, const Ledger& ledger, bool 
   if (is_live) saved.include({status.saved, 0, status.generation});
   status.iteration = std::max(status.iteration, saved.iteration);
   try {
-    write_in_time(ledger, [&] { directory.book().make_lasting(saved, known); });
+    write_in_time(ledger.directory(), [&] { directory.book().make_lasting(saved, known); });
     status.saved = saved.iteration;
     return true;
   } catch (const WorldError& error) {
@@ -270,7 +255,8 @@ std::string stop(const fs::path& job_directory) {
   const std::optional<life::Run> locked = ledger.kept_run();
   const life::Run named = ledger.book().state().run_to_stop(locked);
   const auto ask = [&] {
-    write_in_time(ledger, [&] { ledger.book().add(named, life::StopAsked{}, Durability::cached); });
+    write_in_time(ledger.directory(),
+                  [&] { ledger.book().add(named, life::StopAsked{}, Durability::cached); });
   };
   const bool is_attended = locked || ledger.has_viewers();
   bool is_writable = true;
