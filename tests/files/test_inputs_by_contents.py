@@ -47,7 +47,8 @@ def move_in(path, value):
 @pytest.mark.parametrize("checkpoint", ["on", "off"])
 def test_a_command_that_attaches_is_refused_if_an_input_has_changed(machines, checkpoint):
     run_to(machines, 110, ADDING, "--checkpoint", checkpoint)
-    wait_until((machines.directory / "job" / "inputs").exists, "the news of the input", timeout=30)
+    inputs = machines.directory / "job" / "inputs"
+    wait_until(lambda: inputs.exists() and "w.npy" in inputs.read_text(), "the news of the input", timeout=30)
     machines.run.signal(signal.SIGKILL)
     move_in(machines.data / "w.npy", 2.0)
     run = machines.start("--checkpoint", checkpoint)
