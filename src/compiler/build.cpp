@@ -297,7 +297,12 @@ class BuildFolder {
                    "the C++ compiler keeps making wrong code");
       flags.push_back(*cure);
     }
-    run({"-c", stem + ".s", "-o", stem + ".o"});
+    // GCC 12 may store vectors to a large temporary as if it were aligned for them. An assembler
+    // that has this option makes that harmless.
+    const Words assemble = {"-c", stem + ".s", "-o", stem + ".o"};
+    Words tolerant = assemble;
+    tolerant.push_back("-Wa,-muse-unaligned-vector-move");
+    if (!attempt(tolerant).end.succeeded()) run(assemble);
   }
 
   /// Writes a unit's assembly. If that may be wrong, gives the flag that avoids the bug.

@@ -69,3 +69,18 @@ def test_tessel_itself_may_be_built_for_a_processor_with_wide_vectors(tessel):
     for command in (["cmake", "-G", "Ninja", "-B", "build", "-DCMAKE_CXX_FLAGS=-O2 -march=skylake-avx512"], ["cmake", "--build", "build"]):
         subprocess.run(command, cwd=tessel.directory, check=True, capture_output=True)
     assert b"broadcast" not in subprocess.check_output(["objdump", "-d", tessel.directory / "build/CMakeFiles/copy.dir/copy.cpp.o"])
+
+
+def test_a_large_temporary_need_not_be_aligned_for_vectors(tessel):
+    program = tessel.write("""record Both { p: [0..400] f64, q: [0..200] f64 }
+        var m = Both(0.25, 0.5)
+        reduction least(x: f64) {
+          state { v: f64[200, 100], n: int }
+          identity { for a in 0..200 { for b in 0..100 { v[a, b] = inf } } }
+          accumulate { v[3, index % 100] = min(v[3, index % 100], x); n += 1 }
+          combine(r) { for a in 0..200 { for b in 0..100 { v[a, b] = min(v[a, b], r.v[a, b]) } }; n += r.n }
+          finalize { assert n < 1000; return v }
+        }
+        let found = least(m)
+        print found[3, 4]""")
+    assert tessel("run", program, "-n", 2, env={"TESSEL_CACHE": f"{tessel.directory}/cache"}).stdout == "0.25\n"
