@@ -6,7 +6,7 @@
 
 **Cause.** A year excused a line as a title.
 
-**Fix.** The year must be its only number, and its first word no code in capitals. `Tucson,1950` still passes for a title: it looks just like one.
+**Fix.** The year must be its only number, and its first word no code in capitals.
 
 **Cost.** None.
 

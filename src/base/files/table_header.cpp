@@ -248,9 +248,9 @@ void expect_no_row_above(TopLines& top, const Reading& reading, const Cells& fir
     if (!reading.is_row(line.text) || std::ranges::none_of(cells, is_number) || is_prose(cells))
       continue;
     // As in `Survey 2020`. A row has other numbers, or begins with a code such as ANMO.
-    const bool has_words_of_title = std::ranges::count_if(cells, is_number) == 1 &&
-                                    cells[0].size() > 1 &&
-                                    std::islower(static_cast<unsigned char>(cells[0][1])) != 0;
+    const bool has_words_of_title =
+        reading.separator == ' ' && std::ranges::count_if(cells, is_number) == 1 &&
+        cells[0].size() > 1 && std::islower(static_cast<unsigned char>(cells[0][1])) != 0;
     const auto are_alike = [&](std::string_view cell, std::string_view below) {
       const bool is_titles_year = cell.size() == 4 && below.size() != 4 && has_words_of_title &&
                                   (cell.starts_with("19") || cell.starts_with("20")) &&

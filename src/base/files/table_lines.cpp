@@ -118,8 +118,13 @@ bool is_unit(std::string_view cell) {
 bool is_prose(const Cells& words) {
   for (std::size_t i = 0; i < words.size(); ++i) {
     if (words[i].ends_with(':') || words[i] == "-" || words[i].ends_with('=')) return true;
-    if (const std::size_t sign = words[i].find('=');
-        sign != kNone && is_number(words[i].substr(sign + 1)))
+    // `dt=0.01` is a setting, but `T=5 T=10` are columns.
+    const std::size_t sign = words[i].find('=');
+    const auto has_its_key = [&](std::string_view word) {
+      return word.starts_with(words[i].substr(0, sign + 1));
+    };
+    if (sign != kNone && is_number(words[i].substr(sign + 1)) &&
+        std::ranges::count_if(words, has_its_key) == 1)
       return true;
     // By itself, `per` may name a period.
     if (i > 0 && words[i - 1] == "per" &&
