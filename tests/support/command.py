@@ -2,9 +2,11 @@
 
 import json
 import os
+import select
 import signal
 import subprocess
 import tempfile
+import time
 import uuid
 from contextlib import suppress
 from dataclasses import dataclass
@@ -124,7 +126,16 @@ class Tessel:
         return any(Path(os.readlink(fd)).is_relative_to(self.directory) for fd in (process / "fd").iterdir())
 
     def kill_all(self):
+        """A dying process loses its mark before its locks, so this waits until all its threads have gone."""
+        killed = set()
         while living := self.processes():
+            killed |= set(living)
             for pid in living:
                 with suppress(ProcessLookupError):
                     os.kill(pid, signal.SIGKILL)
+        deadline = time.monotonic() + 10  # One may hang on a disk that the test has frozen.
+        for pid in killed:
+            with suppress(OSError), open(os.pidfd_open(pid), "rb", buffering=0) as process:
+                exited = select.poll()
+                exited.register(process, select.POLLIN)
+                exited.poll(max(0, deadline - time.monotonic()) * 1000)
