@@ -252,3 +252,28 @@ def test_nodes_that_wait_do_not_unfinish_it(held):
     held.tessel.start("node", "--join", "job", "--name", "late", "--scratch", "late", "--simulated", "--allow-memory-scratch", "--interface", "lo")
     wait_until(lambda: any(name.startswith("late.") for name in os.listdir(held.job / "addresses")), "the node")
     assert held.tessel.status("job")["state"] == "finished" and facts(held.job, "published")
+
+
+def test_a_rerun_on_one_machine_keeps_its_tunables_if_resized_or_killed(held):
+    held.write("tunable limit = 100\nvar u: [0..100] int\niterate k in 0..limit { u += 1 + held(k) }\nprint max(u)\noutput u")
+    held.allow()
+    assert held.submit().wait().stdout == "100\n" and held.submit("--set", "limit=140").wait().stdout == "140\n"
+    words = ["run", "held.tsl", "--job", "job", "--output", "out", "-n", 5]
+    assert held.tessel(*words, status=None).returncode in (1, 75)
+    (held.out / "u.npy").unlink()
+    held.tessel.write("", "trace")
+    held.allow(0)
+    held.submit()
+    held.run_to(5, saves=False)
+    held.kill_everything()
+    held.allow()
+    assert held.submit().wait().stdout == "140\n"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/lowered_first_limit_prints_a_result_of_old_values.md")
+def test_lowering_a_first_limit_after_a_second_was_raised_prints_one_result(tessel):
+    tessel.write("tunable first = 30, second = 30\nvar u: [0..9] int\n"
+                 "iterate k in 0..first { u += 1 }\niterate k in 0..second { u += 1000 }\nprint max(u)")
+    run(tessel, *SIMULATED)
+    run(tessel, *SIMULATED, "--set", "second=40")
+    assert run(tessel, *SIMULATED, "--set", "first=10").stdout == "40010\n"

@@ -7,6 +7,7 @@
 #include "cluster/launch/identity.h"
 #include "cluster/launch/kept_writes.h"
 #include "cluster/launch/publishing.h"
+#include "cluster/launch/restart/points.h"
 #include "cluster/launch/tuning.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/moves.h"
@@ -110,6 +111,26 @@ void consent_to_recompute(Request& request) {
     request.consent.named = std::max(request.consent.named, std::optional(summary->iterations));
 }
 
+/// Whether it is the same job but for its size, and that has values which the command does not
+/// repeat.
+static bool would_lose_values(Request request, const Json& earlier) try {
+  if (request.tunables.empty() || !request.keeps_points()) return false;
+  const Values own = request.job.parameters;
+  request.allow_resize = true;
+  request.job.processes = 0;
+  settle(request, earlier);
+  return request.job.parameters != own || History::in(*request.job_folder).has_value();
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+bool takes_up_history(Request& command, const Json& unfinished) {
+  if (!would_lose_values(command, unfinished)) return false;
+  settle(command, unfinished);
+  return History::in(*command.job_folder) &&
+         new_values(command.tuned, unfinished.at("parameters").get<Values>(), {}).empty();
+}
+
 LocalRerun judge_local_rerun(Request& command, const Json& finished) {
   Request request = command;
   const Ledger ledger(request.job_folder);
@@ -118,6 +139,8 @@ LocalRerun judge_local_rerun(Request& command, const Json& finished) {
   } catch (const std::runtime_error&) {
     // Another job would leave this one's inputs half replaced.
     if (ledger.book().state().outputs == life::JobState::Outputs::waiting) throw;
+    // As another job it would lose its tunables' values, unannounced.
+    if (would_lose_values(command, finished)) throw;
     return LocalRerun::another_job;
   }
   node::note_places(*ledger.folder(), places_in(finished), places_in(describe(request)));

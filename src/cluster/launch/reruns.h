@@ -27,4 +27,8 @@ enum class LocalRerun { show_log, same_history, another_job };
 /// Refusal if running it from the start would apply it to its own result.
 LocalRerun judge_local_rerun(Request& command, const Json& finished);
 
+/// For such a rerun that was killed before its first restart point. The same job's command gets the
+/// values of its tunables, and unless it changes one, true.
+bool takes_up_history(Request& command, const Json& unfinished);
+
 }  // namespace tessel::launch

@@ -246,7 +246,7 @@ class Visit {
     Values late;
     const bool has_finished_here =
         finished && !is_running && !viewer_ && request_.keeps_points() && !has_used_keys(ledger_);
-    const LocalRerun local =
+    LocalRerun local =
         has_finished_here ? judge_local_rerun(request_, *finished) : LocalRerun::another_job;
     if (is_running) {
       if (live) correct_settings(*earlier, request_, live->terms);
@@ -284,6 +284,8 @@ class Visit {
     } else if (!take_up_restart_point(earlier, finished.has_value())) {
       // There is nothing to resume, so the directory may be used for any other job. Nodes that are
       // already waiting must keep their keys, and they have no records.
+      if (earlier && !finished && takes_up_history(request_, *earlier))
+        local = LocalRerun::same_history;
       settle(request_);
 
       if (earlier || has_used_keys(ledger_) || ledger_.book().state().run > 0) {
