@@ -47,13 +47,24 @@ constexpr std::string_view kPart = " at";
                              what));
 }
 
-/// Bytes that belong to no number are text, or may be.
 bool has_other_fields(const Element& held, const Element& written) {
-  return held.is_record() &&
-         (packed_bytes(held) < held.bytes ||
-          std::ranges::any_of(held.fields, [&](const Element::Field& field) {
-            return std::ranges::count(written.fields, field.name, &Element::Field::name) == 0;
-          }));
+  return std::ranges::any_of(held.fields, [&](const Element::Field& field) {
+    return std::ranges::count(written.fields, field.name, &Element::Field::name) == 0;
+  });
+}
+
+void expect_whole_raw_update(const Location& output, const Declared& array, const Location& old,
+                             const Readings& readings) {
+  const auto is_partial = [](const std::string& reading) {
+    if (reading.ends_with(kPart)) return true;
+    return reading.find("skip=") != std::string::npos ||
+           reading.find("trailing=") != std::string::npos;
+  };
+  if (readings.empty() || !std::ranges::all_of(readings, is_partial)) return;
+  const std::optional<InputFile> file = open_old(old);
+  if (file &&
+      file->size() > volume(array.shape) * std::int64_t(packed_bytes(element_of(array.element))))
+    refuse_to_lose(output, "bytes");
 }
 
 std::optional<Description> describe_if_there(const Location& old) try {
@@ -109,17 +120,21 @@ TableForm form_to_keep(const Location& output, const Declared& array, const Loca
                        const Readings& readings) {
   if (!open_old(old)) return {array, separator_for(output)};
   std::string_view lost = "columns";
+  std::optional<TableForm> shorter;  // Of a table that was read whole, and now has fewer rows.
   for (const std::string& reading : readings.empty() ? Readings{""} : readings) {
     const bool is_part = reading.ends_with(kPart);
     const auto layout =
         layout_of_old(old, reading.substr(0, reading.size() - (is_part ? kPart.size() : 0)), array);
     if (!layout && readings.empty()) return {array, separator_for(output)};
     if (!layout) continue;
-    if (layout->chooses_rows() || (is_part && array.rows() < layout->rows))
+    if (layout->chooses_rows() || (is_part && array.rows() < layout->rows)) {
       lost = "rows";
-    else if (const std::optional<TableForm> form = form_of_update(old, *layout, array))
-      return *form;
+    } else if (const std::optional<TableForm> form = form_of_update(old, *layout, array)) {
+      if (array.rows() >= layout->rows) return *form;
+      shorter = form;
+    }
   }
+  if (shorter && lost != "rows") return *shorter;
   refuse_to_lose(output, lost);
 }
 
@@ -127,6 +142,7 @@ void expect_whole_update(const Location& output, const Declared& array, const Lo
                          const Readings& readings) {
   const Format format = format_of(output);
   if (format == Format::table) form_to_keep(output, array, old, readings);
+  if (format == Format::raw) expect_whole_raw_update(output, array, old, readings);
   if (format != Format::npy && format != Format::hdf5) return;
   Location replaced = old;
   if (format == Format::hdf5) replaced.dataset = full_name(dataset_to_write(output, array));
@@ -139,11 +155,15 @@ void expect_whole_update(const Location& output, const Declared& array, const Lo
   const auto is_lost = [&](const std::string& name) {
     return std::ranges::count(array.element.field_names, name) == 0;
   };
-  if (format == Format::npy ? has_other_fields(held->element, written)
-                            : held->element.is_record() &&
-                                  (array.element.field_names.empty()
-                                       ? held->element.fields.size() > written.fields.size()
-                                       : std::ranges::any_of(fields_of_dataset(replaced), is_lost)))
+  const Element& element = held->element;
+  // Bytes that belong to no number are text, or may be.
+  const bool may_have_text = format == Format::npy && packed_bytes(element) < element.bytes;
+  const auto lacks_a_name = [&] {
+    return format == Format::npy ? has_other_fields(element, written)
+                                 : std::ranges::any_of(fields_of_dataset(replaced), is_lost);
+  };
+  if (element.is_record() && (may_have_text || element.fields.size() > written.fields.size() ||
+                              (!array.element.field_names.empty() && lacks_a_name())))
     refuse_to_lose(output, "columns");
   if (is_part && volume(held->shape) * held->element.fields.size() >
                      volume(array.shape) * written.fields.size())

@@ -127,7 +127,7 @@ bool is_prose(const Cells& words) {
         std::ranges::count_if(words, has_its_key) == 1)
       return true;
     // By itself, `per` may name a period.
-    if (i > 0 && words[i - 1] == "per" &&
+    if (i > 1 && words[i - 1] == "per" &&
         is_among(words[i], "station shot event layer trace sample second day km"))
       return true;
     // Among very short names, or in `bx by` and `in out`, these words are names too.

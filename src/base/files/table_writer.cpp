@@ -98,8 +98,10 @@ void copy_to_table(const Declared& array, TableForm form, const FileDescriptor& 
         append_cell(text, element.fields[field].number, next + offsets[field], form);
       next += bytes;
       if (++done % columns != 0) continue;
-      if (const auto remark = form.remarks.extract(done / columns - 1))
+      if (const auto remark = form.remarks.extract(done / columns - 1)) {
+        if (columns * std::ssize(form.order) == 1) text[text.size() - 1] = ' ';
         text.append(remark.mapped() + ' ');
+      }
       end_line();
       add_notes_before(done / columns);
     }

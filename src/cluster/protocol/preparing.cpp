@@ -89,6 +89,16 @@ Circumstances Coordinator::circumstances() const {
   // If the same machines are all back, no later save can lie out of reach.
   Muster present{muster_.epoch};
   for (const auto& [peer, follower] : followers_) present.add(follower.profile);
+  // One or two that the last epoch lacked may have come too.
+  bool are_all_back = present == muster_;
+  std::set<std::uint64_t> others{0};
+  for (const auto& [peer, follower] : followers_) {
+    Muster one;
+    one.add(follower.profile);
+    are_all_back |= muster_.machines != 0 &&
+                    others.contains(present.machines - muster_.machines - one.machines);
+    others.insert(one.machines);
+  }
   const auto can_note = [](auto& one) { return one.second.profile.shares_directory; };
   return {
       .epoch = epoch_,
@@ -103,7 +113,7 @@ Circumstances Coordinator::circumstances() const {
                                ticks::first_arrivals(arrivals_.last_of_first_wave),
       .damaged = damaged_,
       .is_contested = quiet < ticks::refusals && std::ranges::any_of(arrivals_.refusals, is_recent),
-      .has_missed_saves = !client_has_seen_work_ && !ceiling_ && present != muster_ &&
+      .has_missed_saves = !client_has_seen_work_ && !ceiling_ && !are_all_back &&
                           !std::ranges::all_of(followers_, can_note)};
 }
 
