@@ -23,6 +23,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Fourier transforms](fft.md) | An FFT of our own, with the same bits everywhere |
 | [Solvers](solvers.md) | LSMR, GMRES, L-BFGS and preconditioners, all in Tessel |
 | [Finding bad values](finding-bad-values.md) | `--trap-nan` and `print` for each element are reductions before the statement |
+| [What a record means](what-a-record-means.md) | Each rule for tuples and records has one place, and what could mean two things is refused |
 
 ## The compiler
 | Entry | Outcome |
@@ -72,6 +73,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Balance at real size](balance-at-real-size.md) | Cuts are fitted wherever the work is uneven; the busiest tile's bytes still miss |
 | [Layouts that suit the work](layouts-for-the-work.md) | A mesh is renumbered around its loop; a spectrum stays transposed; coarse levels lie on few tiles |
 | [One allocator](one-allocator.md) | Dense arrays, sparse vectors and arriving checkpoints share one list of huge pages |
+| [What workers keep](what-workers-keep.md) | All that is kept has a complete key, and `TESSEL_FORGET` tests that |
 
 ## Messages and cores
 | Entry | Outcome |
@@ -100,6 +102,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Two saves under way](two-saves-under-way.md) | No gain: a small save costs the workers their cores, and not a wait |
 | [Related arrays](related-arrays.md) | A stencil between saved arrays is fitted, and one of them is stored as differences: a sixth fewer bytes |
 | [Restart points](restart-points.md) | One folder holds all that a job on one machine needs to go on; it is never called saved |
+| [Interim saves](interim-saves.md) | A checkpoint is named by an iteration and a count of saves after it, so members lose at most 50 trips |
 
 ## Recovering from failures
 | Entry | Outcome |
@@ -127,6 +130,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Format numbers and build ids](format-numbers-and-build-ids.md) | A build is known by a hash of its sources, and one number gives the format of all that is stored |
 | [Keeping the build](keeping-the-build.md) | One copy for each user and build; a newer command hands over to it |
 | [A moved project](a-moved-project.md) | Nothing stored is rewritten; each reader translates the paths |
+| [One history](one-history.md) | A change follows all that was shown or published, and one machine shares the keeper's rules. The simulator does not run these yet |
 
 ## Files
 | Entry | Outcome |
@@ -141,6 +145,10 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [File servers](file-servers.md) | What one machine may read of another's writes on NFS and Lustre |
 | [Outputs in pieces](outputs-in-pieces.md) | A result may stay on the machines |
 | [Sharing nothing](sharing-nothing.md) | The submitter sends each worker the bytes that it reads, and workers send or write their own parts of an output |
+| [Tables, line by line](tables-line-by-line.md) | Every line gets a role, and one with two readings is refused |
+| [What a write keeps](what-a-write-keeps.md) | All else in its file, or it is refused |
+| [One table of writes](one-table-of-writes.md) | One rule for reading back, in the job, its members and the interpreter |
+| [Fresh names](fresh-names.md) | Every step of a path is looked up on the file server |
 
 ## Other code, installing and security
 | Entry | Outcome |
@@ -167,6 +175,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Other figures at 0.2.0](figures-at-0.2.0.md) | Reductions, the parts of an inversion, and ten untuned programs, against their twins |
 | [Separate machines](separate-machines.md) | What simulated machines had hidden |
 | [Scaling at 0.1.0](scaling-at-0.1.0.md) | The runs behind the earlier page on scaling |
+| [What the fixes since 0.2.0 cost](cost-of-fixes-since-0.2.0.md) | Short runs of two shapes only |
 
 ## Testing, bugs and the source
 | Entry | Outcome |
@@ -176,3 +185,5 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Checking the promises](checking-the-promises.md) | A check that was written from the documents alone, and what it found that the protocol's own tests had missed |
 | [The bugs, by cause](bugs/README.md) | One file for each, and why the old tests missed each kind |
 | [The size of the source](the-size-of-the-source.md) | It was not to grow, and grew by over a quarter. The design's counts, and a newcomer's trial |
+| [Loosened fault tests](loosened-fault-tests.md) | Of eleven, most are put back or replaced, and two were not reached |
+| [Searching 0.2.0, and its fixes](searching-0.2.0.md) | Checks of fixes found more bugs than the searches of the release did |
