@@ -6,6 +6,6 @@
 
 **Cause.** Padding is taken for a text field that would be lost, and a tuple's names were compared.
 
-**Not yet fixed.** Tuples are fixed, at no cost. For padding, the reader would have to tell it from text.
+**Not yet fixed.** Judging a tuple by its count of fields was tried and undone, since it [let an unread field be replaced](tuple_update_erases_an_unread_field.md). For padding, the reader would have to tell it from text.
 
 **Test.** An expected failure in `tests/files/test_partial_updates.py`.

@@ -47,8 +47,18 @@ def test_one_column_keeps_its_remarks(tessel):
     assert table.read_text() == "2 # noisy\n3\n4\n"
 
 
-@pytest.mark.parametrize("align, element", [
-    (False, "(i32, f64)"), pytest.param(True, "(x: i32, y: f64)", marks=is_open("whole_update_of_aligned_records_is_refused"))])
+@pytest.mark.parametrize("name", ["n.npy", pytest.param("n.h5", marks=is_open("tuple_update_erases_an_unread_field"))])
+def test_and_a_field_that_a_tuple_would_replace_unread(tessel, tmp_path, name):
+    records = np.ones(2, [("x", "f8"), ("y", "f8")])
+    np.save(tmp_path / "n.npy", records)
+    with h5py.File(tmp_path / "n.h5", "w") as file:
+        file["t"] = records
+    place = name + ":t" * name.endswith("h5")
+    run(tessel, f'input t: [0..?] (x: f64) from "{place}"\nlet pair = (t.x, t.x)\nwrite pair to "{place}"', 1)
+
+
+@is_open("whole_update_of_aligned_records_is_refused")
+@pytest.mark.parametrize("align, element", [(False, "(i32, f64)"), (True, "(x: i32, y: f64)")])
 def test_all_of_some_records_may_be_written_back(tessel, tmp_path, align, element):
     np.save(tmp_path / "a.npy", np.array([(1, 2), (3, 4)], np.dtype([("x", "i4"), ("y", "f8")], align=align)))
     run(tessel, f'input t: [0..?] {element} from "a.npy"\nwrite t to "a.npy"')

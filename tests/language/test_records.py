@@ -46,6 +46,12 @@ MEANINGS = {
         "[100 300]",
     ),
     "total_in_a_closure": (generic("fn plus(k: int) = k + sum(x); [i in R] y = plus(i)"), "[303 304]"),
+    "total_with_a_factor": (generic("fn plus(k: int) { let p = 1; return k + sum(x * p) }; [i in R] y = plus(i)"), "[303 304]"),
+    "shape_in_a_closure": (generic("fn next(k: int) = x[(k + 1) % shape(x)]; [i in R] y = next(i)"), "[200 100]"),
+    "sum_up_to_a_captured_index": (
+        "fn call(f: fn) = f()\n" + generic("[i in R] y = call(fn() = sum[j in R where j <= i](x[j]))"),
+        "[100 300]",
+    ),
     "index_in_a_lambda": (
         "fn weigh<R>(x: [R] f64, w: fn) = sum[j in R](w(j) * x[j])\n" + generic("[i in R] y = weigh(x, fn(j: int) = f64(j <= i))"),
         "[100 300]",

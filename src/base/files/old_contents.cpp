@@ -162,8 +162,9 @@ void expect_whole_update(const Location& output, const Declared& array, const Lo
     return format == Format::npy ? has_other_fields(element, written)
                                  : std::ranges::any_of(fields_of_dataset(replaced), is_lost);
   };
-  if (element.is_record() && (may_have_text || element.fields.size() > written.fields.size() ||
-                              (!array.element.field_names.empty() && lacks_a_name())))
+  if (element.is_record() &&
+      (may_have_text || element.fields.size() > written.fields.size() ||
+       ((format == Format::npy || !array.element.field_names.empty()) && lacks_a_name())))
     refuse_to_lose(output, "columns");
   if (is_part && volume(held->shape) * held->element.fields.size() >
                      volume(array.shape) * written.fields.size())

@@ -16,8 +16,16 @@ Entity narrowed(const Context& context, Entity entity, const Narrow& narrow) {
     return narrow(*group);
   if (auto* function = std::get_if<FunctionName>(&entity); function && function->captures) {
     std::vector<Capture> captures = *function->captures;
-    FreeNames uses =
-        uses_of_names(context, function->declared ? *function->declared : *function->syntax);
+    std::set<std::string> of_one_field{"shape", "low", "high", "region_of"};
+    const auto is_own = [&](const Expr& value) {
+      return follows_index(value, context.names.pass->own_indices);
+    };
+    for (const Capture& capture : captures)
+      if (const Expr* value = std::get_if<Expr>(&capture.symbol.entity);
+          value && find_expr(*value, is_own))
+        of_one_field.insert(capture.name);
+    FreeNames uses = uses_of_names(
+        context, function->declared ? *function->declared : *function->syntax, of_one_field);
     for (Capture& capture : captures) {
       const NameUse use = uses[capture.name];
       if (use.is_in_closed_call && !use.is_elsewhere) continue;

@@ -21,7 +21,8 @@ class Finder {
     return std::move(found_);
   }
 
-  FreeNames find_uses(const syntax::Function& function) && {
+  FreeNames find_uses(const syntax::Function& function, std::set<std::string> of_one_field) && {
+    of_one_field_ = std::move(of_one_field);
     tells_closed_calls_ = true;
     return std::move(*this).find(function);
   }
@@ -38,6 +39,7 @@ class Finder {
   struct Own {
     bool may_be_function = false, is_direction = false;
     const syntax::Function* function = nullptr;
+    bool is_closed = false;  // A `let` of a closed value.
   };
 
   const Own* find_own(const std::string& name, bool is_called = false) const {
@@ -106,8 +108,10 @@ class Finder {
   }
 
   bool is_closed(const Syntax& call) const {
-    return std::ranges::none_of(free_names(context_, call),
-                                [&](const auto& use) { return find_own(use.first) != nullptr; });
+    return std::ranges::none_of(free_names(context_, call), [&](const auto& use) {
+      const Own* own = find_own(use.first);
+      return own ? !own->is_closed : of_one_field_.contains(use.first);
+    });
   }
 
   void visit_call(const Syntax& call) {
@@ -179,9 +183,11 @@ class Finder {
   void visit_node(const syntax::Declare& node) {
     visit_all(node.type, node.value);
     const syntax::Function* function = node.value ? node.value->function.get() : nullptr;
+    const bool closed = tells_closed_calls_ && node.kind == syntax::Declare::Kind::let &&
+                        node.value && is_closed(*node.value);
     for (const Syntax* pattern : node.patterns())
       bind(*pattern,
-           {function != nullptr, node.kind == syntax::Declare::Kind::direction, function});
+           {function != nullptr, node.kind == syntax::Declare::Kind::direction, function, closed});
   }
   void visit_node(const syntax::Assign& node) {
     visit_all(node.target, node.value);
@@ -221,6 +227,7 @@ class Finder {
   const Context& context_;
   std::deque<std::map<std::string, Own>> scopes_;
   FreeNames found_;
+  std::set<std::string> of_one_field_;
   bool tells_closed_calls_ = false, is_in_closed_call_ = false;
 };
 
@@ -238,8 +245,9 @@ FreeNames free_names(const Context& context, const syntax::TypeExpr& type) {
   return Finder(context).find(type);
 }
 
-FreeNames uses_of_names(const Context& context, const syntax::Function& function) {
-  return Finder(context).find_uses(function);
+FreeNames uses_of_names(const Context& context, const syntax::Function& function,
+                        std::set<std::string> of_one_field) {
+  return Finder(context).find_uses(function, std::move(of_one_field));
 }
 
 }  // namespace tessel::check

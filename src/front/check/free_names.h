@@ -2,6 +2,8 @@
 // hidden parameters must be known before its body is checked.
 #pragma once
 
+#include <set>
+
 #include "front/check/context.h"
 
 namespace tessel::check {
@@ -19,6 +21,8 @@ using FreeNames = std::map<std::string, NameUse>;
 FreeNames free_names(const Context& context, const syntax::Function& function);
 FreeNames free_names(const Context& context, const Syntax& written);
 FreeNames free_names(const Context& context, const syntax::TypeExpr& type);
-FreeNames uses_of_names(const Context& context, const syntax::Function& function);
+/// Nor is a call closed if it uses a name that is `of_one_field`.
+FreeNames uses_of_names(const Context& context, const syntax::Function& function,
+                        std::set<std::string> of_one_field);
 
 }  // namespace tessel::check

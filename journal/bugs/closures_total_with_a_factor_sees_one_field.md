@@ -1,0 +1,13 @@
+# A closure's total with a factor saw one field
+
+**Found by.** A check of a fix.
+
+**Showed.** After `let p = 1` in a closure, `sum(x * p)` covered one field. No release had this.
+
+**Cause.** Every name of the closure's own was taken to depend on the index.
+
+**Fix.** A `let` does so only if its value does. A `var`, or another parameter, is still taken to.
+
+**Cost.** None.
+
+**Test.** `tests/language/test_records.py`.
