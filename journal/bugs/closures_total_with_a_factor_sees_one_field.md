@@ -6,7 +6,7 @@
 
 **Cause.** Every name of the closure's own was taken to depend on the index.
 
-**Fix.** A `let` does so only if its value does. A `var`, or another parameter, is still taken to.
+**Fix.** A `let` does so only if its value does, and a parameter only if its argument does. A `var` is still taken to.
 
 **Cost.** None.
 

@@ -47,6 +47,7 @@ MEANINGS = {
     ),
     "total_in_a_closure": (generic("fn plus(k: int) = k + sum(x); [i in R] y = plus(i)"), "[303 304]"),
     "total_with_a_factor": (generic("fn plus(k: int) { let p = 1; return k + sum(x * p) }; [i in R] y = plus(i)"), "[303 304]"),
+    "total_with_a_parameter": (generic("fn plus(k, p: int) = k + sum(x * p); [i in R] y = plus(i, 1)"), "[303 304]"),
     "shape_in_a_closure": (generic("fn next(k: int) = x[(k + 1) % shape(x)]; [i in R] y = next(i)"), "[200 100]"),
     "sum_up_to_a_captured_index": (
         "fn call(f: fn) = f()\n" + generic("[i in R] y = call(fn() = sum[j in R where j <= i](x[j]))"),

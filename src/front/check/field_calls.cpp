@@ -11,7 +11,8 @@ using Narrow = std::function<Entity(const Group&)>;
 
 /// With `narrow` applied to each generic group that it is or has captured. A call such as `norm(x)`
 /// that cannot depend on the index goes on seeing all the fields.
-Entity narrowed(const Context& context, Entity entity, const Narrow& narrow) {
+Entity narrowed(const Context& context, Entity entity, const Narrow& narrow,
+                const std::set<std::string>& closed_parameters = {}) {
   if (const auto* group = std::get_if<Group>(&entity); group && group->shape.is_generic)
     return narrow(*group);
   if (auto* function = std::get_if<FunctionName>(&entity); function && function->captures) {
@@ -24,8 +25,9 @@ Entity narrowed(const Context& context, Entity entity, const Narrow& narrow) {
       if (const Expr* value = std::get_if<Expr>(&capture.symbol.entity);
           value && find_expr(*value, is_own))
         of_one_field.insert(capture.name);
-    FreeNames uses = uses_of_names(
-        context, function->declared ? *function->declared : *function->syntax, of_one_field);
+    FreeNames uses =
+        uses_of_names(context, function->declared ? *function->declared : *function->syntax,
+                      {of_one_field, closed_parameters});
     for (Capture& capture : captures) {
       const NameUse use = uses[capture.name];
       if (use.is_in_closed_call && !use.is_elsewhere) continue;
@@ -71,7 +73,12 @@ void keep_to_own_field(Context& context, FunctionName& callee,
         .help(
             "for the one field, pass the index too; for all, compute what it needs of them first");
   };
-  callee = std::get<FunctionName>(narrowed(context, callee, narrow));
+  std::set<std::string> closed;
+  for (std::size_t i = 0; i < arguments.size(); ++i)
+    if (const Expr* value = arguments[i] ? std::get_if<Expr>(&arguments[i]->entity) : nullptr;
+        value && !find_expr(*value, is_own))
+      closed.insert(parameters[i].name.text);
+  callee = std::get<FunctionName>(narrowed(context, callee, narrow, closed));
   for (std::size_t i = 0; i < arguments.size(); ++i)
     if (arguments[i] && parameters[i].type.kind != syntax::TypeExpr::Kind::group)
       arguments[i]->entity = narrowed(context, std::move(arguments[i]->entity), narrow);

@@ -21,8 +21,8 @@ class Finder {
     return std::move(found_);
   }
 
-  FreeNames find_uses(const syntax::Function& function, std::set<std::string> of_one_field) && {
-    of_one_field_ = std::move(of_one_field);
+  FreeNames find_uses(const syntax::Function& function, Ties ties) && {
+    ties_ = std::move(ties);
     tells_closed_calls_ = true;
     return std::move(*this).find(function);
   }
@@ -110,7 +110,7 @@ class Finder {
   bool is_closed(const Syntax& call) const {
     return std::ranges::none_of(free_names(context_, call), [&](const auto& use) {
       const Own* own = find_own(use.first);
-      return own ? !own->is_closed : of_one_field_.contains(use.first);
+      return own ? !own->is_closed : ties_.of_one_field.contains(use.first);
     });
   }
 
@@ -169,12 +169,14 @@ class Finder {
     scopes_.back()[node.name.text] = {.may_be_function = true, .function = &node};
     const Pushed scope(scopes_);
     for (const syntax::Name& generic : node.generics) (*scope)[generic.text];
+    const std::set<std::string> closed = std::exchange(ties_.closed_parameters, {});
     for (const syntax::Parameter& parameter : node.parameters) {
       using enum syntax::TypeExpr::Kind;
       const auto kind = parameter.type.kind;
       visit(parameter.default_value);
       if (kind != array) visit(parameter.type);
-      (*scope)[parameter.name.text] = {.may_be_function = kind == function};
+      (*scope)[parameter.name.text] = {.may_be_function = kind == function,
+                                       .is_closed = closed.contains(parameter.name.text)};
     }
     for (const syntax::Parameter& parameter : node.parameters) visit(parameter.type);
     for (const auto& [generic, region] : node.default_regions) visit(region);
@@ -227,7 +229,7 @@ class Finder {
   const Context& context_;
   std::deque<std::map<std::string, Own>> scopes_;
   FreeNames found_;
-  std::set<std::string> of_one_field_;
+  Ties ties_;
   bool tells_closed_calls_ = false, is_in_closed_call_ = false;
 };
 
@@ -245,9 +247,8 @@ FreeNames free_names(const Context& context, const syntax::TypeExpr& type) {
   return Finder(context).find(type);
 }
 
-FreeNames uses_of_names(const Context& context, const syntax::Function& function,
-                        std::set<std::string> of_one_field) {
-  return Finder(context).find_uses(function, std::move(of_one_field));
+FreeNames uses_of_names(const Context& context, const syntax::Function& function, Ties ties) {
+  return Finder(context).find_uses(function, std::move(ties));
 }
 
 }  // namespace tessel::check

@@ -21,8 +21,11 @@ using FreeNames = std::map<std::string, NameUse>;
 FreeNames free_names(const Context& context, const syntax::Function& function);
 FreeNames free_names(const Context& context, const Syntax& written);
 FreeNames free_names(const Context& context, const syntax::TypeExpr& type);
-/// Nor is a call closed if it uses a name that is `of_one_field`.
-FreeNames uses_of_names(const Context& context, const syntax::Function& function,
-                        std::set<std::string> of_one_field);
+
+struct Ties {
+  std::set<std::string> of_one_field;       // A call that uses one of these is not closed either.
+  std::set<std::string> closed_parameters;  // But it may use these.
+};
+FreeNames uses_of_names(const Context& context, const syntax::Function& function, Ties ties);
 
 }  // namespace tessel::check
