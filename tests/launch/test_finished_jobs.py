@@ -281,7 +281,7 @@ def test_lowering_a_first_limit_after_a_second_was_raised_prints_one_result(tess
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/trap_nan_rerun_forgets_its_tunables.md")
 def test_a_rerun_on_one_machine_with_another_option_does_not_forget_its_tunables(tessel):
-    tessel.write("tunable limit = 30\nvar u: [0..9] int\niterate k in 0..limit { u += 1 }\noutput u")
+    tessel.write("tunable limit = 30\nvar u: [0..9] f64\niterate k in 0..limit { u += 1 }\noutput u")
     run(tessel, "--set", "limit=40")
     run(tessel, "--trap-nan", status=None)
     assert [np.load(path)[0] for path in tessel.directory.rglob("u.npy")] == [40]
