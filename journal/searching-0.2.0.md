@@ -20,6 +20,7 @@ The argument that [an unheard save](bugs/unheard_save_is_forgotten.md) has no cu
 | Saves between iterations, in 694 faulted runs | 5 |
 | A job's history, twice | 8, then 3 |
 | Files, twice | 14, then 14 |
+| The fixes of those finds | 6 |
 
 So checks of fixes found more than the searches did, and about half of those finds were made by the fixes. No subject's last check was dry.
 

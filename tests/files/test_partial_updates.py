@@ -92,3 +92,10 @@ def test_a_written_variable_is_not_read_at_its_old_length(tessel, tmp_path):
             file.createVariable(name, "f8", ("t",))[:] = [1, 2, 3]
     text = 'var long: [0..5] f64\nvar short: [0..3] f64\nwrite short to "m.nc:b"\nwrite long to "m.nc:a"\n'
     assert run(tessel, text + 'input b: [0..?] f64 from "m.nc:b"\nprint size(b)', None).stdout in ("", "5\n")
+
+
+@is_open("members_window_crops_its_file")
+def test_a_window_that_a_member_read_does_not_crop_its_file(tessel, tmp_path):
+    np.save(tmp_path / "a0.npy", np.arange(6.0))
+    run(tessel, 'each s in 0..1 {\n  var t: [0..2] f64\n  read t from "a{s}.npy" at 1\n  write t to "a{s}.npy"\n}', None)
+    assert np.load(tmp_path / "a0.npy").size == 6
