@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "base/job/kinship.h"
 #include "base/large_stack.h"
 #include "base/types/values.h"
 #include "runtime/executor.h"
@@ -55,7 +56,8 @@ class Exporter {
 
   void run(std::span<const job::SavedImage> images) {
     inputs_ = restore_for_export(worker_, images);
-    if (!job::is_of_history(worker_.changes, worker_.progress.iterations, what_.changes))
+    if (job::kinship(worker_.changes, worker_.progress.iterations, what_.changes) ==
+        job::Kinship::foreign)
       throw UserError(
           fmt::format("the checkpoint of iteration {} that is within reach is of a history that "
                       "the job has given up, with "

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/job/kinship.h"
 #include "base/overloaded.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/tuning.h"
@@ -159,15 +160,16 @@ void Watcher::add_change(job::Change change) {
 }
 
 void Watcher::recall(const job::Changes& made) {
-  const std::size_t alike = job::count_alike(made, job_.changes);
-  if (alike == made.size()) return;
-  if (!frontier_.is_reached_at(made[alike].place)) {
+  // The workers have judged it by its iteration, but only a client knows what has been shown.
+  const job::Kinship kinship = job::kinship(made, /*iteration=*/0, job_.changes, frontier_);
+  if (kinship == job::Kinship::own) return;
+  if (kinship == job::Kinship::foreign) {
     refusal_ = fmt::format(
         "the job cannot resume, because its checkpoint has a change to the tunables after "
         "iteration {}, "
         "and its log or its outputs go on from there without that. Restore its directory and its "
         "scratch from one backup",
-        made[alike].place.iterations);
+        made[job::count_alike(made, job_.changes)].place.iterations);
     return stop();
   }
   std::optional<job::Changes> mended = handlers_.on_recalled(made);

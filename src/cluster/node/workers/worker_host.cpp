@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/files/fingerprint.h"
+#include "base/job/kinship.h"
 #include "runtime/memory_limit.h"
 
 namespace tessel::node {
@@ -231,7 +232,8 @@ job::ClosingLines WorkerHost::lines_since(const job::ClosingLines& earlier) cons
 /// An old copy of the job's directory may lack some. Once the keeper has mended that, the epoch
 /// ends.
 void WorkerHost::expect_changes(const job::Changes& made, const std::function<void()>& progress) {
-  if (!job::is_of_history(made, order_.from.iteration, order_.changes)) {
+  const job::Kinship kinship = job::kinship(made, order_.from.iteration, order_.changes);
+  if (kinship == job::Kinship::foreign) {
     lacks("the history of the tunables");
     throw files::Changed(
         fmt::format("the job cannot resume, because its checkpoint of iteration {} is of a history "
@@ -239,7 +241,8 @@ void WorkerHost::expect_changes(const job::Changes& made, const std::function<vo
                     "from one backup, or add --accept-older",
                     order_.from.iteration));
   }
-  while (job::count_alike(made, order_.changes) < made.size()) {
+  if (kinship == job::Kinship::own) return;
+  while (true) {
     if (rank_ == 0) tell(says::Recalled{made});
     const Clock::time_point again = Clock::now() + 2s;  // There may be another keeper by then.
     wait_until([&] { return Clock::now() >= again; }, progress);
