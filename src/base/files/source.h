@@ -20,6 +20,9 @@ class Source {
   virtual ~Source() = default;
   Shape shape;
   Element element;
+  /// How many more rows the file has than `shape`, since the path's options chose among them.
+  std::int64_t rows_left_out = 0;
+  std::string dataset;  // In an HDF5 file, the name of the one that was found.
 };
 
 /// A dense file's shape, with each dimension split row-major into one or more of the program's.
