@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/file.h"
+#include "base/files/fingerprint.h"
 #include "base/files/paths.h"
 #include "data/sparse/array_files.h"
 
@@ -85,6 +86,24 @@ FileToRead MemberFiles::read_back(const Wrote& write, files::Location location) 
     writer.write(copy, declared, *instance.dense, options);
   const std::string asked = std::exchange(location.path, copy.path);
   return {location, false, "", asked};
+}
+
+Answer answer_member(Worker& worker, const Question& question) try {
+  if (question.search) return {.found = worker.folder.search(*question.search)};
+  Answer answer{choose_file(worker, {"", {{question.path}}, question.subject})};
+  worker.written.end_read();
+  return answer;
+} catch (const files::Changed&) {
+  throw;
+} catch (const UserError& error) {
+  return {.error = error.what()};
+}
+
+void note_opened(Worker&, const Opened&) {}
+
+bool has_changed(Worker& worker, const Opened& opened, std::int64_t after, std::int64_t) {
+  return worker.member_files ? worker.member_files->has_written(opened.location, after)
+                             : worker.written.last_write_to(opened.location) > after;
 }
 
 }  // namespace tessel::runtime::members

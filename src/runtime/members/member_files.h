@@ -53,4 +53,12 @@ class MemberFiles {
   std::optional<files::PrivateFolder> folder_;
 };
 
+// The other side, for rank 0 of the job or member whose `each` it is.
+
+Answer answer_member(Worker& worker, const Question& question);
+/// When the member's turn comes.
+void note_opened(Worker& worker, const Opened& opened);
+/// Whether a write after the one number, up to the other, changed what the member would find.
+bool has_changed(Worker& worker, const Opened& opened, std::int64_t after, std::int64_t last);
+
 }  // namespace tessel::runtime::members
