@@ -57,7 +57,7 @@ def save_matrix(tessel, rows, columns, shape, is_shuffled):
     return matrix
 
 
-@pytest.mark.parametrize("is_shuffled", [control(True), still_open(False, "crowded_cells_flood_one_process_in_every_product")])
+@pytest.mark.parametrize("is_shuffled", [True, False])
 def test_products_whose_long_rows_share_their_cells(tessel, is_shuffled):
     rows = np.r_[np.arange(40_000), np.repeat(np.arange(0, 40_000, 100), 1000)]
     columns = np.r_[5 * np.arange(40_000), np.random.default_rng(1).integers(0, 10_000, 400_000)]
@@ -77,7 +77,7 @@ def test_products_whose_long_rows_share_their_cells(tessel, is_shuffled):
     demand_less(end["max_received_bytes"], 4 * end["sent_bytes"] / 16)
 
 
-@pytest.mark.parametrize("is_shuffled", [control(True), still_open(False, "histograms_of_crowded_columns_land_on_one_process")])
+@pytest.mark.parametrize("is_shuffled", [True, False])
 def test_histograms_of_crowded_columns(tessel, is_shuffled):
     random, rows = np.random.default_rng(1), np.repeat(np.arange(20_000), 20)
     columns = random.integers(0, np.where(random.random(rows.size) < 0.9, 8000, 128_000))

@@ -9,6 +9,24 @@ namespace tessel::scatter {
 namespace {
 
 using Action = Moves::Action;
+/// The contributions that are named by one tile.
+using Input = std::span<const Contribution>;
+
+struct Fold {
+  explicit Fold(std::span<const Contribution> contributions) {
+    std::vector<TileId> tiles;
+    for (auto begin = contributions.begin(), end = begin; begin != contributions.end();
+         begin = end) {
+      while (end != contributions.end() && end->tile == begin->tile) ++end;
+      tiles.push_back(begin->tile);
+      inputs.emplace_back(begin, end);
+    }
+    tree = collectives::TreeFold::of_some(tiles);
+  }
+
+  std::vector<Input> inputs;
+  collectives::TreeFold tree;
+};
 
 /// Runs the fold on sets of roots in place of elements, and gives the moves to its `Sink`: Moves to
 /// keep them, or a Mover to make them at once.
@@ -18,13 +36,13 @@ class Combination {
   Combination(Index roots, Gaps gaps, Sink& sink) : roots_(roots), gaps_(gaps), sink_(sink) {}
 
   /// Returns the roots that are reached.
-  IndexSet run(const collectives::TreeFold& fold, std::span<const Contribution> contributions) {
+  IndexSet run(const Fold& fold) {
     std::vector<Register> registers;
-    for (int i = 0; i < fold.registers(); ++i) registers.push_back({register_row(i)});
-    fold.run(
-        [&](int i) -> auto& { return contributions[i]; },
+    for (int i = 0; i < fold.tree.registers(); ++i) registers.push_back({register_row(i)});
+    fold.tree.run(
+        [&](int i) -> auto& { return fold.inputs[i]; },
         [&](int i) -> auto& { return registers[i]; },
-        [&](Register& target, const Contribution& input) { load(target, input); },
+        [&](Register& target, Input input) { load(target, input); },
         [&](Register& left, const auto& right) { append(left, right); });
     return std::move(registers[0].roots);
   }
@@ -38,10 +56,15 @@ class Combination {
     std::size_t first_move;  // That stored into it.
   };
 
-  void load(Register& target, const Contribution& input) {
+  void load(Register& target, Input input) {
     target.roots.reset(roots_);
     if constexpr (kKeepsMoves) target.first_move = sink_.size();
-    move_all(gaps_ == Gaps::zeros ? Action::append : Action::copy, target, input);
+    move_all(gaps_ == Gaps::zeros ? Action::append : Action::copy, target, input.front());
+    append(target, input.subspan(1));
+  }
+
+  void append(Register& left, Input right) {
+    for (const Contribution& contribution : right) append(left, contribution);
   }
 
   void move_all(Action action, Register& left, const Contribution& right) {
@@ -113,12 +136,6 @@ class Combination {
   std::vector<Index> lists_;  // Scratch.
 };
 
-collectives::TreeFold fold_of(std::span<const Contribution> contributions) {
-  std::vector<TileId> tiles;
-  for (const Contribution& contribution : contributions) tiles.push_back(contribution.tile);
-  return collectives::TreeFold::of_some(tiles);
-}
-
 }  // namespace
 
 void IndexSet::insert_run(Index first, Index count) {
@@ -164,14 +181,14 @@ std::vector<Index> IndexSet::members() const {
 std::size_t plan_combination(std::span<const Contribution> contributions, Index roots, Gaps gaps,
                              Moves& moves) {
   if (contributions.empty()) return 0;
-  return Combination(roots, gaps, moves).run(fold_of(contributions), contributions).size();
+  return Combination(roots, gaps, moves).run(Fold(contributions)).size();
 }
 
 void run_combination(std::span<const Contribution> contributions, Index roots,
                      const Combiner& combiner, char* const* rows, char* totals) {
-  const collectives::TreeFold fold = fold_of(contributions);
-  Mover mover(combiner, rows, totals, fold.registers() - 1, roots);
-  Combination(roots, Gaps::skipped, mover).run(fold, contributions);
+  const Fold fold(contributions);
+  Mover mover(combiner, rows, totals, fold.tree.registers() - 1, roots);
+  Combination(roots, Gaps::skipped, mover).run(fold);
 }
 
 }  // namespace tessel::scatter

@@ -51,7 +51,7 @@ enum class Gaps {
 /// With Gaps::zeros the register must start as zeros; otherwise other roots are left alone.
 ///
 /// The contributions are in order of tile, and their roots are below `roots`, which should be few
-/// enough for the cache.
+/// enough for the cache. Several may be of one node, if they have no root in common.
 std::size_t plan_combination(std::span<const Contribution> contributions, Index roots, Gaps gaps,
                              Moves& moves);
 

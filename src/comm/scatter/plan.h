@@ -18,9 +18,13 @@ namespace tessel::scatter {
 /// Tiles count from this worker's first, here and in Fetch and Reduce.
 class Plan {
  public:
+  /// Roots that were put on a few workers to spare messages get no deputies.
+  enum class Crowding { avoided, intended };
+
   /// Takes the leaves of each of this worker's tiles. `typical_bytes`, of an element, only guides
   /// the choice of a route. Collective.
-  Plan(collectives::Team& team, std::vector<Leaves> leaves, std::size_t typical_bytes);
+  Plan(collectives::Team& team, std::vector<Leaves> leaves, std::size_t typical_bytes,
+       Crowding crowding = Crowding::avoided);
   /// Every worker has all the `roots`, as its tile 0, and each tile has a leaf for each. A fetch
   /// then sends nothing, and a reduce rides in the team's next round.
   static Plan replicated(collectives::Team& team, std::size_t roots);
@@ -29,7 +33,7 @@ class Plan {
   bool is_replicated() const { return !route_; }
   int tiles() const { return int(leaves_.size()); }
   const Leaves& leaves(int tile) const { return leaves_[tile]; }
-  /// Whether some leaf of this worker has its root on another machine.
+  /// Whether some leaf of this worker has its root, or its deputy, on another machine.
   bool reaches_another_machine() const { return reaches_another_machine_; }
 
   /// Collective, the first time for each purpose.
@@ -40,6 +44,7 @@ class Plan {
 
   collectives::Team& team_;
   std::vector<Leaves> leaves_;
+  Deputies deputies_;
   std::optional<Route> route_;
   bool reaches_another_machine_ = false;
   mutable std::map<Schedule::Purpose, Schedule> schedules_;

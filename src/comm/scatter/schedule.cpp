@@ -1,6 +1,8 @@
 // Requests travel from the leaves toward the roots, the way that a reduce's elements will, and each
 // worker on the way sets room aside in its messages. Both ends of a message see the same requests
 // in the same order, so they lay it out alike, and nothing has to come back.
+//
+// With deputies the route is taken twice: the first leg ends at them, and the second at the owners.
 #include "comm/scatter/schedule.h"
 
 #include <algorithm>
@@ -21,7 +23,16 @@ using collectives::Parcel;
 struct Request {
   TileId tile, owner;
   Index count;
+  Rank to;  // Where this leg ends.
 };
+
+/// By the roots' tile, and where they are bound for.
+using Underway = std::map<std::pair<TileId, Rank>, std::vector<Contribution>>;
+
+/// Where the node that has `tile` ends.
+TileId end_of_node(const collectives::Forest& nodes, TileId tile) {
+  return std::ranges::upper_bound(nodes, tile, {}, &TileRun::end)->end;
+}
 
 std::vector<Index> union_of(std::span<const Contribution> all) {
   if (all.empty()) return {};
@@ -77,10 +88,11 @@ void for_each_block(std::span<const Contribution> contributions, auto visit) {
 
 class Planner {
  public:
-  Planner(collectives::Team& team, const Route& route, Schedule::Purpose purpose,
-          Schedule& schedule)
+  Planner(collectives::Team& team, const Route& route, const Deputies& deputies,
+          Schedule::Purpose purpose, Schedule& schedule)
       : team_(team),
         route_(route),
+        deputies_(deputies),
         purpose_(purpose),
         schedule_(schedule),
         own_(team.own_tiles()),
@@ -90,24 +102,30 @@ class Planner {
     for (const Leaves& of_tile : leaves) elements_to_pack_ += is_fetch() ? 0 : of_tile.count;
     for (int tile = 0; tile < own_.size(); ++tile) plan_leaves(tile, leaves[tile]);
     std::vector<std::vector<Parcel>> arrived;  // Contributions point into these.
-    for (int hop = 0; hop < route_.hops(); ++hop) {
-      hop_at(hop).crosses_network = route_.crosses_network(hop);
+    for (int hop = 0; hop < hops(); ++hop) {
+      hop_at(hop).crosses_network = route_.crosses_network(hop % route_.hops());
       std::vector<Parcel> parcels;
       for (auto& [rank, asked] : std::exchange(asked_, {}))
         parcels.push_back({rank, std::move(asked.bytes)});
-      std::map<TileId, std::vector<Contribution>> to_forward;  // By owner.
+      Underway to_forward;
       for (const Parcel& parcel : arrived.emplace_back(all_to_all(team_, std::move(parcels))))
         take_requests(hop, parcel, to_forward);
-      if (!to_forward.empty()) plan_forwarding(hop, to_forward);
+      if (hop + 1 == route_.hops())
+        plan_forwarding(hop, as_deputy_, whole_tree());
+      else if (is_fetch())
+        plan_forwarding(hop, to_forward, whole_tree());
+      else if (!to_forward.empty())
+        plan_forwarding(hop, to_forward,
+                        hop < route_.hops() ? route_.nodes_after(hop) : collectives::Forest());
     }
     for (int tile = 0; tile < own_.size(); ++tile) plan_roots(tile);
   }
 
  private:
   bool is_fetch() const { return !purpose_.gaps; }
-  Schedule::Hop& hop_at(int hop) {
-    return schedule_.hops[is_fetch() ? route_.hops() - 1 - hop : hop];
-  }
+  int hops() const { return int(schedule_.hops.size()); }
+  collectives::Forest whole_tree() const { return {{TileId(0), TileId(team_.tiles())}}; }
+  Schedule::Hop& hop_at(int hop) { return schedule_.hops[is_fetch() ? hops() - 1 - hop : hop]; }
 
   /// Sets room aside for a request in the message for a peer, and returns its row.
   RowId add_port(Schedule::Messages& messages, int peer, const Request& request) {
@@ -118,7 +136,7 @@ class Planner {
 
   RowId ask(int hop, const Request& request, std::span<const Index> roots) {
     Schedule::Messages& messages = is_fetch() ? hop_at(hop).received : hop_at(hop).sent;
-    const Rank rank = route_.next(hop, team_.owner_of(request.owner));
+    const Rank rank = route_.next(hop % route_.hops(), request.to);
     const auto [asked, is_new] = asked_.try_emplace(rank, messages.peers.size());
     if (is_new) messages.peers.push_back({rank});
     collectives::Bytes& bytes = asked->second.bytes;
@@ -134,23 +152,40 @@ class Planner {
     return elements_to_pack_ > kMostCached ? Action::stream : Action::copy;
   }
 
+  void send_leaves(int tile, TileId owner, Rank to, std::span<const Index> roots,
+                   std::span<const Index> numbers) {
+    const Index count = roots.size();
+    const Selection own_leaves{schedule_.leaves_row(tile), 0, numbers};
+    const Selection message{ask(0, {own_.begin + tile, owner, count, to}, roots)};
+    Moves& moves = schedule_.tiles[tile].of_leaves;
+    if (is_fetch())
+      moves.add(Action::copy, message, own_leaves, count);
+    else
+      moves.add(packing(), own_leaves, message, count);
+  }
+
   void plan_leaves(int tile, const Leaves& leaves) {
     Schedule::Tile& planned = schedule_.tiles[tile];
     planned.of_leaves.begin_group(0);
     for (const auto& [owner, begin, end] : leaves.owners) {
       const Index count = end - begin;
       const std::span roots(&leaves.roots[begin], count), numbers(&leaves.numbers[begin], count);
-      const Selection own_leaves{schedule_.leaves_row(tile), 0, numbers};
+      const Rank rank = team_.owner_of(owner);
       if (own_.contains(owner)) {
         to_roots_[owner - own_.begin].push_back(
-            {own_.begin + tile, count, {0, 0, roots}, own_leaves});
-        continue;
+            {own_.begin + tile, count, {0, 0, roots}, {schedule_.leaves_row(tile), 0, numbers}});
+      } else if (!deputies_.is_crowded(rank)) {
+        send_leaves(tile, owner, rank, roots, numbers);
+      } else {
+        std::map<Rank, std::pair<std::vector<Index>, std::vector<Index>>> by_deputy;
+        for (Index i = 0; i < count; ++i) {
+          auto& [its_roots, its_numbers] = by_deputy[deputies_.meeting_place(rank, roots[i])];
+          its_roots.push_back(roots[i]);
+          its_numbers.push_back(numbers[i]);
+        }
+        for (const auto& [deputy, its] : by_deputy)
+          send_leaves(tile, owner, deputy, its.first, its.second);
       }
-      const Selection message{ask(0, {own_.begin + tile, owner, count}, roots)};
-      if (is_fetch())
-        planned.of_leaves.add(Action::copy, message, own_leaves, count);
-      else
-        planned.of_leaves.add(packing(), own_leaves, message, count);
     }
     const RowId row = schedule_.leaves_row(tile);
     Selection from{row, 0, leaves.repeats}, to{row, 0, leaves.originals};
@@ -160,43 +195,58 @@ class Planner {
                            leaves.repeats.size());
   }
 
-  void take_requests(int hop, const Parcel& parcel,
-                     std::map<TileId, std::vector<Contribution>>& to_forward) {
+  void take_requests(int hop, const Parcel& parcel, Underway& to_forward) {
     Schedule::Messages& messages = is_fetch() ? hop_at(hop).sent : hop_at(hop).received;
     messages.peers.push_back({parcel.rank});
     for (transport::MessageReader reader(parcel.bytes, "a scatter's request"); !reader.is_done();) {
       const auto request = reader.take<Request>();
-      reader.expect(request.count > 0 && (own_.contains(request.owner) || hop + 1 < route_.hops()));
+      const bool has_arrived = request.to == team_.rank();
+      reader.expect(request.count > 0 && (has_arrived || (hop + 1) % route_.hops() > 0));
       Contribution contribution{
           request.tile, request.count, {0, 0, reader.take<Index>(request.count)}};
       contribution.elements.row = add_port(messages, int(messages.peers.size()) - 1, request);
       elements_to_pack_ += request.count;
-      (own_.contains(request.owner) ? to_roots_[request.owner - own_.begin]
-                                    : to_forward[request.owner])
-          .push_back(contribution);
+      if (!has_arrived)
+        to_forward[{request.owner, request.to}].push_back(contribution);
+      else if (own_.contains(request.owner))
+        to_roots_[request.owner - own_.begin].push_back(contribution);
+      else
+        as_deputy_[{request.owner, team_.owner_of(request.owner)}].push_back(contribution);
     }
   }
 
+  /// An owner keeps its own leaves, so nobody else can make up a node that has any of its tiles.
+  collectives::Forest nodes_around(Rank owner) const {
+    const TileRun its = team_.ownership().tiles_of(collectives::Run{owner, owner + 1});
+    collectives::Forest nodes = collectives::cover({TileId(0), its.begin}, team_.tiles());
+    for (const TileRun node : collectives::cover({its.end, TileId(team_.tiles())}, team_.tiles()))
+      nodes.push_back(node);
+    return nodes;
+  }
+
   /// Copies can be shared by any requests. Elements may be combined only node by node.
-  void plan_forwarding(int hop, std::map<TileId, std::vector<Contribution>>& by_owner) {
-    const collectives::Forest nodes = is_fetch()
-                                          ? collectives::Forest{{TileId(0), TileId(team_.tiles())}}
-                                          : route_.nodes_after(hop);
-    for (auto& [owner, all] : by_owner) {
+  void plan_forwarding(int hop, Underway& underway, const collectives::Forest& nodes) {
+    for (auto& [key, all] : underway) {
+      const auto [owner, to] = key;
+      const Rank rank = team_.owner_of(owner);
+      const collectives::Forest around =
+          !is_fetch() && deputies_.is_crowded(rank) ? nodes_around(rank) : whole_tree();
       std::ranges::sort(all, {}, &Contribution::tile);
       for (auto begin = all.begin(), end = begin; begin != all.end(); begin = end) {
-        const auto node = std::ranges::upper_bound(nodes, begin->tile, {}, &TileRun::end);
         end = nodes.empty() ? begin + 1
-                            : std::ranges::lower_bound(all, node->end, {}, &Contribution::tile);
-        forward_as_one(hop, owner, {begin, end});
+                            : std::ranges::lower_bound(all,
+                                                       std::min(end_of_node(nodes, begin->tile),
+                                                                end_of_node(around, begin->tile)),
+                                                       {}, &Contribution::tile);
+        forward_as_one(hop, owner, to, {begin, end});
       }
     }
   }
 
-  void forward_as_one(int hop, TileId owner, std::span<Contribution> contributions) {
+  void forward_as_one(int hop, TileId owner, Rank to, std::span<Contribution> contributions) {
     const std::vector<Index> roots = union_of(contributions);
     const Index count = roots.size();
-    const RowId onward = ask(hop + 1, {contributions[0].tile, owner, count}, roots);
+    const RowId onward = ask(hop + 1, {contributions[0].tile, owner, count, to}, roots);
     Schedule::Hop& before = hop_at(is_fetch() ? hop + 1 : hop);
     const auto lists = renumber(contributions, roots);
     for_each_block(contributions, [&](Index block, std::span<const Contribution> pieces) {
@@ -238,20 +288,24 @@ class Planner {
 
   collectives::Team& team_;
   const Route& route_;
+  const Deputies& deputies_;
   Schedule::Purpose purpose_;
   Schedule& schedule_;
   TileRun own_;
   std::size_t elements_to_pack_ = 0;
   std::map<Rank, Asked> asked_;                      // By rank, for the next hop.
   std::vector<std::vector<Contribution>> to_roots_;  // By this worker's tiles.
+  Underway as_deputy_;
 };
 
 }  // namespace
 
-Schedule::Schedule(collectives::Team& team, const Route& route, const std::vector<Leaves>& leaves,
-                   Purpose purpose)
-    : hops(route.hops()), tiles(leaves.size()), rows(RowId(leaves.size())) {
-  Planner(team, route, purpose, *this).plan(leaves);
+Schedule::Schedule(collectives::Team& team, const Route& route, const Deputies& deputies,
+                   const std::vector<Leaves>& leaves, Purpose purpose)
+    : hops((deputies.empty() ? 1 : 2) * route.hops()),
+      tiles(leaves.size()),
+      rows(RowId(leaves.size())) {
+  Planner(team, route, deputies, purpose, *this).plan(leaves);
 }
 
 }  // namespace tessel::scatter

@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "comm/scatter/combination.h"
+#include "comm/scatter/deputies.h"
 #include "comm/scatter/leaves.h"
 #include "comm/scatter/route.h"
 
@@ -63,8 +64,8 @@ struct Schedule {
     std::int64_t terms = 0;               // The elements that `of_roots` moves.
   };
   /// `leaves` has those of each of this worker's tiles. Collective.
-  Schedule(collectives::Team& team, const Route& route, const std::vector<Leaves>& leaves,
-           Purpose purpose);
+  Schedule(collectives::Team& team, const Route& route, const Deputies& deputies,
+           const std::vector<Leaves>& leaves, Purpose purpose);
 
   /// The first rows are the leaves of this worker's tiles.
   RowId leaves_row(int tile) const { return tile; }

@@ -170,6 +170,29 @@ TEST(Scatter, DoesSoThroughMoreHopsWhenWorkersOrMachinesAreMany) {
     check_both_ways(crew, 30);
 }
 
+TEST(Scatter, DoesSoThroughDeputiesWhenLeavesCrowdOnAFewOwners) {
+  for (const Crew& crew : {Crew{16}, Crew{21, 50}, Crew{40, 40, 2}, Crew{48, 70, 16},
+                           Crew{53, 53, 53}, Crew{110}, Crew{110, 110, 51}})
+    testing::run_workers(crew, [&](Team& team) {
+      const std::array crowded{TileId(team.tiles() / 3), TileId(team.tiles() - 1)};
+      constexpr Index kShared = 300;
+      const auto pattern = [&](int tile) {
+        std::vector<Root> roots;
+        for (int other = 0; other < team.tiles(); ++other) roots.push_back({TileId(other), 7});
+        for (Index i = 0; i < kShared; ++i)
+          for (const TileId owner : crowded)
+            if (scramble(tile * kRoots + i + owner) % 10 > 0) roots.push_back({owner, 11 * i});
+        return roots;
+      };
+      const SharedPlan plan = plan_of(team, pattern, 1024);
+      check_fetch(team, plan, pattern);
+      check_reduce<std::uint64_t>(team, plan, mixing(), pattern, mix);
+      check_reduce<double>(team, plan, Combiner::sum(8, 8), pattern, std::plus());
+      for (const Schedule::Tile& tile : plan->schedule({Gaps::zeros}).tiles)
+        EXPECT_LT(tile.terms, 9 * kShared) << crew;
+    });
+}
+
 /// Of a fetch and of a reduce, if every tile has a leaf for 10 roots of every tile.
 struct NetworkTraffic {
   std::int64_t elements[2], most_messages_for_a_pair, most_machines_in_a_hop;

@@ -4,16 +4,11 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/scramble.h"
 #include "comm/collectives/setup.h"
 #include "data/sparse/sorted.h"
 
 namespace tessel::sparse {
-
-/// Scatters nearby numbers far apart.
-inline std::uint64_t scramble(std::uint64_t number) {
-  number = (number ^ number >> 31) * 0x9e3779b97f4a7c15;
-  return number ^ number >> 29;
-}
 
 /// Picks about `wanted` of all the entries, one from each of as many equal runs. Returns
 /// `describe(list, run, place in list)` of those that this worker has.

@@ -25,7 +25,10 @@ SidePlan::SidePlan(collectives::Team& team, dense::SharedLayout shared_layout,
       if (owner != tile) remote_slots += end - begin;
     owners.emplace_back(*layout, tile++);
   }
-  plan = std::make_shared<scatter::Plan>(team, std::move(slots), element_bytes);
+  using enum scatter::Plan::Crowding;
+  const bool is_on_few = layout->recipe().rule.kind == dense::CutRule::Kind::undivided;
+  plan = std::make_shared<scatter::Plan>(team, std::move(slots), element_bytes,
+                                         is_on_few ? intended : avoided);
 }
 
 }  // namespace tessel::sparse
