@@ -60,9 +60,7 @@ struct Ray {
 std::vector<std::int64_t> sample_of(const std::vector<Ray>& rays, const Box& grid,
                                     std::int64_t stride) {
   std::vector<std::int64_t> positions;
-  const auto pick = [&](std::int64_t i) {
-    return i * stride + std::int64_t(sparse::scramble(i) % stride);
-  };
+  const auto pick = [&](std::int64_t i) { return i * stride + std::int64_t(scramble(i) % stride); };
   for (std::int64_t before = 0; const Ray& ray : rays) {
     for (std::int64_t at; (at = pick(std::ssize(positions)) - before) <= ray.last;)
       positions.push_back(grid.offset_of(ray.cell(at)));

@@ -1,11 +1,13 @@
-# Crowded cells flood one process in every product (open)
+# Crowded cells flooded one process in every product
 
-**Shows.** A matrix is read first, and its long rows share a few neighbouring columns. One of 64 processes receives 30 times the mean in every product. The answer is right. Shuffling the columns avoids it.
+**Found by.** A search of 074b70fd.
 
-**Cause,** as the search gave it. In `data/sparse/placing/placement.cpp`, `completed` weighs only the home side by its nonzeros, and cuts the other evenly. `estimate` adds up all tiles' remote slots, and so misses that one tile owns nearly all.
+**Showed.** A matrix's long rows shared a few neighbouring columns. One of 64 processes received 30 times the mean in every product. The answer was right.
 
-**Not fixed:** there was no time for an attempt. The other side should be cut by the slots that each tile would own. That changes layouts, and so the bits of sums.
+**Cause.** Only the home side was cut by its nonzeros. The other was cut evenly, so one tile owned nearly all the positions that other tiles have slots for. And a scatter plan took every leaf on a machine straight to its owner.
 
-**Test.** `tests/at_scale/test_open_crowding.py`: `test_products_whose_long_rows_share_their_cells`, expected to fail. One of its 16 processes receives 8 times the mean.
+**Fix.** [Two things](../crowded-owners.md): that side is cut by its slots if they crowd, and a crowded owner gets deputies in any scatter plan.
 
-**Found by** a search of 074b70fd.
+**Cost.** Such a matrix's sums change in their last bits. Set-up samples the slots once more.
+
+**Test.** `tests/at_scale/test_crowded_columns.py`: `test_products`. `Scatter.DoesSoThroughDeputiesWhenLeavesCrowdOnAFewOwners` checks the order of combination.

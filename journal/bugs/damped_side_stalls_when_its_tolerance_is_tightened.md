@@ -1,11 +1,13 @@
-# A damped side stalls when its tolerance is tightened
+# A damped side stalled when its tolerance was tightened
 
 **Found by.** A check of a fix.
 
-**Showed.** After a tunable tolerance was tightened, a damped side of `lsqr_many` that had already stopped made no more iterations. It ends as `Stop.stalled`, so it claims nothing false, but the advice about the transpose misleads.
+**Showed.** After a tunable tolerance was tightened, a damped side of `lsqr_many` that had already stopped made no more iterations. It ended as `Stop.stalled`, with misleading advice about the transpose.
 
 **Cause.** Damping is towards the first guess, so a second leg would solve another problem, and the side's recurrence is gone.
 
-**Not yet fixed.** Nothing was tried. Keeping the guess, and starting such a side again from it, would cost one more array like `x`.
+**Fix.** The guess is kept, and such a side starts from it again. Its earlier answer stays until the new one is as good.
 
-**Test.** `test_a_damped_side_that_had_stopped_follows_a_tightened_tolerance` in `tests/library/test_outcomes.py`, which is expected to fail.
+**Cost.** One more array like `x`, and that side's iterations again.
+
+**Test.** `test_a_damped_side_that_had_stopped_follows_a_tightened_tolerance` in `tests/library/test_outcomes.py`.

@@ -1,11 +1,13 @@
-# Histograms of crowded columns land on one process (open)
+# Histograms of crowded columns landed on one process
 
-**Shows.** A histogram is made for each column of a sparse matrix whose nonzeros crowd in neighbouring columns. One of 64 processes receives over 40 times the mean. The answer is right. Shuffling the columns avoids it.
+**Found by.** A search of 074b70fd.
 
-**Cause,** as the search gave it. In `data/sparse/queries/route.cpp` every tile has a state for most crowded columns, and sends it to the column's owner. Columns are cut evenly, as [for products](crowded_cells_flood_one_process_in_every_product.md), and nothing within a machine combines states on the way.
+**Showed.** A histogram was made for each column of a sparse matrix whose nonzeros crowd in neighbouring columns. One of 64 processes received over 40 times the mean.
 
-**Not fixed:** there was no time for an attempt.
+**Cause.** Every tile has a state for most crowded columns, and sent it straight to the column's owner.
 
-**Test.** `tests/at_scale/test_open_crowding.py`: `test_histograms_of_crowded_columns`, expected to fail. One of its 16 processes receives 12 times the mean.
+**Fix.** [Deputies](../crowded-owners.md) combine them on the way. That process now receives 5 times the mean.
 
-**Found by** a search of 074b70fd.
+**Cost.** A second leg of messages, where an owner is crowded.
+
+**Test.** `tests/at_scale/test_crowded_columns.py`: `test_a_histogram_for_each_column`.

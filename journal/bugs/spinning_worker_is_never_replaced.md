@@ -1,13 +1,15 @@
-# A spinning worker is never replaced (open)
+# A spinning worker was never replaced
 
-**Shows.** A worker that hangs on a spin lock in an `extern fn` stops the job for good, although a spare is free. One that sleeps is replaced after 120 s. Killing the worker lets the job go on.
+**Found by.** A search of 074b70fd.
 
-**Cause.** `Blockage::look_for_idlers` counts a worker as hung only if it uses no processor time.
+**Showed.** A worker that hung on a spin lock in an `extern fn` stopped the job for good, although a spare was free. One that slept was replaced after 120 s.
 
-**Not fixed.** Two rules were considered, and neither was built.
-- A step that takes far longer than the earlier ones is a hang. That would also kill a healthy job at a rare long step, such as a last factorisation, several times over until its patience had doubled enough.
-- A worker that only calls `sched_yield` is hung. That would pass the reproducer, but miss `pthread_spin_lock` and other locks that spin without a system call.
+**Cause.** `Blockage::look_for_idlers` counted a worker as hung only if it used no processor time.
 
-**Test.** `tests/faults/test_spinning.py`, expected to fail. It asks only the detector, since a job would take two minutes.
+**Fix.** While a job makes no iteration, its node reads the registers and the top of the stack of each busy thread every 5 s, with `ptrace`. A thread that computes shows a new state at every look. One that spins shows fewer than eight, and counts as asleep. A worker is hung only if its other threads and its children are idle too, so a barrier of OpenMP is no hang.
 
-**Found by** a search of 074b70fd; the manual admitted it.
+Three other rules were not built. *A step that takes far longer than earlier ones* would kill a healthy job at its last factorisation. *A worker that only calls `sched_yield`* would miss `pthread_spin_lock`. *A signal whose handler notes the registers* would cut short the sleeps of a user's library.
+
+**Cost.** Such a thread stops for a moment every 5 s. Where the system forbids `ptrace`, or a debugger is attached, a spinning worker is not noticed. Nor is a loop that counts its turns in a register, which no look could tell from work.
+
+**Test.** `Blockage.CountsAProcessThatOnlySpins`, with `sched_yield` and with `pthread_spin_lock`, and its two controls. Its first form was an expected failure.

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <exception>
 #include <mutex>
@@ -29,7 +30,7 @@ bool is_address_space_rationed() {
   });
 }
 
-/// While one of these exists, `ulimit -s` lets stacks grow to kStackBytes, if its hard limit does.
+/// While one of these exists, `ulimit -s` lets stacks grow to kStackBytes, or to its hard limit.
 /// It is then put back, since programs that inherit it would give each of their threads as much.
 class RaisedStackLimit {
  public:
@@ -38,7 +39,7 @@ class RaisedStackLimit {
     if (count_++ == 0) getrlimit(RLIMIT_STACK, &original_);
     const rlimit raised{std::clamp<rlim_t>(kStackBytes, original_.rlim_cur, original_.rlim_max),
                         original_.rlim_max};
-    suffices_ = setrlimit(RLIMIT_STACK, &raised) == 0 && raised.rlim_cur >= kStackBytes;
+    bytes_ = setrlimit(RLIMIT_STACK, &raised) == 0 ? raised.rlim_cur : original_.rlim_cur;
   }
   RaisedStackLimit(const RaisedStackLimit&) = delete;
   RaisedStackLimit& operator=(const RaisedStackLimit&) = delete;
@@ -47,13 +48,13 @@ class RaisedStackLimit {
     if (--count_ == 0) setrlimit(RLIMIT_STACK, &original_);
   }
 
-  bool suffices() const { return suffices_; }
+  std::size_t bytes() const { return bytes_; }
 
  private:
   static inline std::mutex mutex_;
   static inline int count_ = 0;
   static inline rlimit original_{};
-  bool suffices_ = false;
+  std::size_t bytes_ = 0;
 };
 
 /// The addresses that are a stack's to use. Empty if it could not be mapped.
@@ -69,23 +70,30 @@ Stack map_whole_stack(std::size_t bytes) {
   return {static_cast<char*>(low), bytes};
 }
 
+/// Whether so many bytes that grow downwards were mapped just below `end`.
+bool map_seed(char* end, std::size_t bytes) {
+  void* const low =
+      mmap(end - bytes, bytes, PROT_READ | PROT_WRITE, kStackFlags | MAP_GROWSDOWN, -1, 0);
+  if (low != MAP_FAILED && low != end - bytes)
+    munmap(low, bytes);  // Another thread has that place.
+  return low == end - bytes;
+}
+
 /// The kernel extends this one on demand, so only what is used counts against `ulimit -v`. Nothing
 /// reserves the room below it. So it lies between 32 and 40 TiB, which is terabytes from where
-/// Linux puts other mappings in any of its layouts.
-Stack map_growing_stack() {
+/// Linux puts other mappings in any of its layouts. One mapping grows to `most_bytes`, so the stack
+/// may be a row of them, each of which grows until it meets the next.
+Stack map_growing_stack(std::size_t most_bytes) {
   constexpr std::uintptr_t kLowest = 32ULL << 40, kHighest = 40ULL << 40, kApart = 8 * kStackBytes;
-  constexpr std::size_t kFirstBytes = 8 << 20;
+  constexpr std::size_t kFirstBytes = 8 << 20, kPage = 4096;
+  const std::size_t step = std::bit_floor(std::min(most_bytes, kStackBytes));
   for (std::uintptr_t top = kHighest; top > kLowest; top -= kApart) {
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
     char* const end = reinterpret_cast<char*>(top);
-    void* const low = mmap(end - kFirstBytes, kFirstBytes, PROT_READ | PROT_WRITE,
-                           kStackFlags | MAP_GROWSDOWN, -1, 0);
-    if (low == MAP_FAILED) break;
-    if (low == end - kFirstBytes) {
-      madvise(low, kFirstBytes, MADV_NOHUGEPAGE);
-      return {end - kStackBytes, kStackBytes};
-    }
-    munmap(low, kFirstBytes);  // Another thread has that place.
+    if (!map_seed(end, std::min(kFirstBytes, step))) continue;
+    std::size_t bytes = step;
+    while (bytes < kStackBytes && map_seed(end - bytes, kPage)) bytes += step;
+    return {end - bytes, bytes};
   }
   return {};
 }
@@ -132,7 +140,7 @@ void on_large_stack(const std::function<void()>& work) {
     return run_and_unmap(map_whole_stack(16 * kStackBytes), work);
   const RaisedStackLimit limit;
   if (!kMaySwitchStacks) return work();  // The main thread's grows into whatever gap is below it.
-  run_and_unmap(limit.suffices() ? map_growing_stack() : Stack(), work);
+  run_and_unmap(map_growing_stack(limit.bytes()), work);
 }
 
 }  // namespace tessel

@@ -2,9 +2,7 @@
 
 import subprocess
 
-import numpy as np
 import pytest
-import scipy.sparse
 
 from support import TESSEL, events_in
 
@@ -44,49 +42,6 @@ def test_full_histograms_that_members_add_up(tessel, spelling):
         print sum[b in 0..n](counts[b])""", 16)
     assert total == 64 * 40_000
     demand_less(end["max_received_bytes"], 48 * 8 * 20_000)
-
-
-MATRIX = 'region Rays = [0..?]\nregion Cells = [0..?]\ninput A: [Rays, Cells] f64 from "A.npz"\n'
-
-
-def save_matrix(tessel, rows, columns, shape, is_shuffled):
-    random = np.random.default_rng(2)
-    columns = random.permutation(shape[1])[columns] if is_shuffled else columns
-    matrix = scipy.sparse.csr_matrix((random.random(rows.size), (rows, columns)), shape=shape)
-    scipy.sparse.save_npz(tessel.directory / "A.npz", matrix, compressed=False)
-    return matrix
-
-
-@pytest.mark.parametrize("is_shuffled", [True, False])
-def test_products_whose_long_rows_share_their_cells(tessel, is_shuffled):
-    rows = np.r_[np.arange(40_000), np.repeat(np.arange(0, 40_000, 100), 1000)]
-    columns = np.r_[5 * np.arange(40_000), np.random.default_rng(1).integers(0, 10_000, 400_000)]
-    matrix, x = save_matrix(tessel, rows, columns, (40_000, 200_000), is_shuffled), np.ones(200_000)
-    total, end = end_of(tessel, MATRIX + """var x: [Cells] f64 = 1
-        var y: [Rays] f64
-        iterate k in 0..100 {
-          [r in Rays] y = sum[c in Cells](A[r, c] * x[c])
-          [c in Cells] x = sum[r in Rays](A[r, c] * y[r])
-          x /= norm(x)
-        }
-        print sum(x)""", 16)
-    for _ in range(100):
-        x = matrix.T @ (matrix @ x)
-        x /= np.sqrt((x * x).sum())
-    assert total == pytest.approx(x.sum())
-    demand_less(end["max_received_bytes"], 4 * end["sent_bytes"] / 16)
-
-
-@pytest.mark.parametrize("is_shuffled", [True, False])
-def test_histograms_of_crowded_columns(tessel, is_shuffled):
-    random, rows = np.random.default_rng(1), np.repeat(np.arange(20_000), 20)
-    columns = random.integers(0, np.where(random.random(rows.size) < 0.9, 8000, 128_000))
-    values = save_matrix(tessel, rows, columns, (20_000, 128_000), is_shuffled).data
-    total, end = end_of(tessel, MATRIX + """var counts: [Cells] int[16]
-        [c in Cells] counts = histogram(16, 0, 1)[r in Rays](A[r, c])
-        print sum[c in Cells](counts[c][8])""", 16)
-    assert total == np.count_nonzero((values >= 0.5) & (values < 0.5625))
-    demand_less(end["max_received_bytes"], 4 * end["sent_bytes"] / 16)
 
 
 @pytest.mark.xfail(strict=True, raises=Crowded, reason="journal/bugs/look_up_down_columns_copies_them_whole.md")

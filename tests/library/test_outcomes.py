@@ -96,14 +96,16 @@ def test_a_number_fills_its_part_of_many_right_sides(tessel):
     assert tessel("run", program, "-n", 2).stdout == "4.000 4.000\n"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/damped_side_stalls_when_its_tolerance_is_tightened.md")
 def test_a_damped_side_that_had_stopped_follows_a_tightened_tolerance(tessel):
     program = tessel.write(SIDES + """tunable tolerance = 1e-2
         fn scale(v: [Line, Sides] f64) { var y: [Line, Sides] f64; [i in Line, s in Sides] y = v * (1 + i * (s + 0.01)); return y }
-        print all(lsqr_many(scale, scale, B, X, damping = 0.01, tolerance = tolerance).converged)""")
+        let outcomes = lsqr_many(scale, scale, B, X, damping = 0.01, tolerance = tolerance)
+        print all(outcomes.converged), norm(X)""")
     command = "run", program, "--job", "job", "--simulate-machines", 2, "-n", 2, "--allow-memory-scratch"
     tessel(*command)
-    assert tessel(*command, "--set", "tolerance=1e-6").stdout == "true\n"
+    converged, length = tessel(*command, "--set", "tolerance=1e-6").stdout.split()
+    direct = tessel("run", program, "-n", 2, "--set", "tolerance=1e-6").stdout.split()[1]
+    assert converged == "true" and float(length) == pytest.approx(float(direct), rel=1e-7)
 
 
 @pytest.mark.parametrize("solver", ["lsqr", "lsmr"])

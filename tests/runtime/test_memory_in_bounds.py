@@ -7,8 +7,7 @@ from support import SANITIZED, events_in
 pytestmark = pytest.mark.skipif(SANITIZED, reason="a sanitizer has its own use for memory")
 
 
-@pytest.mark.parametrize("limits", ["--as", "--data", pytest.param("--stack=8388608 --as", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/threads_use_up_a_limit_on_address_space.md"))])
+@pytest.mark.parametrize("limits", ["--as", "--data", "--stack=8388608 --as"])
 def test_stacks_leave_a_limited_address_space_to_the_arrays(tessel, limits):
     program = tessel.write("""
         print sum[i in 0..10_000_000](i % 2)
@@ -21,8 +20,8 @@ def test_stacks_leave_a_limited_address_space_to_the_arrays(tessel, limits):
     assert done.stdout == "5000000\n75000001\n"
 
 
-@pytest.mark.parametrize("limit", [1_000_000_000, 4_000_000_000])
-def test_every_thread_has_a_large_stack_in_a_limited_address_space(tessel, limit):
+@pytest.mark.parametrize("limits", ["--data=1000000000", "--data=4000000000", "--stack=8388608 --as=3000000000"])
+def test_every_thread_has_a_large_stack_in_a_limited_address_space(tessel, limits):
     program = tessel.write("""
         fn weigh(seed: int) -> int {
           var table: int[3000000]
@@ -32,7 +31,7 @@ def test_every_thread_has_a_large_stack_in_a_limited_address_space(tessel, limit
         var a: [0..1_000_000] int
         [i in 0..1_000_000] a = if i % 50_000 == 0 then weigh(i div 50_000) else 1
         print sum(a)""")
-    done = tessel("run", program, "-n", 1, "--threads", 4, prefix=["prlimit", f"--data={limit}"])
+    done = tessel("run", program, "-n", 1, "--threads", 4, prefix=["prlimit", *limits.split()])
     assert int(done.stdout) == 999_980 + sum(1000 * seed**2 for seed in range(20))
 
 

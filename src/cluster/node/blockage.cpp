@@ -4,6 +4,8 @@
 #include <cstdio>
 #include <cstdlib>
 #include <sstream>
+#include <utility>
+#include <vector>
 
 #include "base/file.h"
 
@@ -14,31 +16,45 @@ long long running_time_ns(const std::filesystem::path& thread) {
   return std::atoll(read_or_nothing(thread / "schedstat").c_str());
 }
 
-long long family_running_time_ns(pid_t pid) {
-  long long sum = 0;
+/// The folders of a process's threads, and of its children's.
+void add_family(pid_t pid, std::vector<std::filesystem::path>& threads) {
   for (const std::filesystem::path& thread : paths_in("/proc/" + std::to_string(pid) + "/task")) {
-    sum += running_time_ns(thread);
+    threads.push_back(thread);
     std::istringstream children(read_or_nothing(thread / "children"));
-    for (pid_t child = 0; children >> child;) sum += family_running_time_ns(child);
+    for (pid_t child = 0; children >> child;) add_family(child, threads);
   }
-  return sum;
 }
 
 }  // namespace
 
-int Blockage::look_for_idlers(std::span<const int> pids) {
+bool Blockage::has_idled(pid_t pid, Idler& idler) {
   constexpr long long kWorkNs = 20'000'000;  // Less is only some thread's polling.
+  std::vector<std::filesystem::path> threads;
+  add_family(pid, threads);
+  std::map<std::string, Thread> before = std::exchange(idler.family, {});
+  bool main_is_idle = false;
+  long long worked_ns = 0;
+  for (const std::filesystem::path& folder : threads) {
+    auto known = before.extract(folder);
+    Thread& thread = idler.family[folder] = known ? std::move(known.mapped()) : Thread();
+    const long long ran_ns = running_time_ns(folder);
+    long long since_ns = ran_ns - std::exchange(thread.ran_ns, ran_ns);
+    if (known && since_ns > 0 && thread.spin.may_spin(folder)) since_ns = 0;
+    worked_ns += std::abs(since_ns);
+    // A kernel that keeps no such times gives 0.
+    if (folder.filename() == std::to_string(pid)) main_is_idle = ran_ns > 0 && since_ns == 0;
+  }
+  for (const auto& [folder, ended] : before) worked_ns += ended.ran_ns;
+  return main_is_idle && worked_ns < kWorkNs;
+}
+
+int Blockage::look_for_idlers(std::span<const int> pids) {
   std::map<int, Idler> idlers;
   int most = 0;
   for (const int pid : pids) {
-    Idler& now = idlers[pid] = {running_time_ns("/proc/" + std::to_string(pid)),
-                                family_running_time_ns(pid)};
-    const auto before = idlers_.find(pid);
-    // A kernel that keeps no such times gives 0.
-    if (before != idlers_.end() && now.ran_ns > 0 && now.ran_ns == before->second.ran_ns &&
-        std::abs(now.helpers_ran_ns - before->second.helpers_ran_ns) < kWorkNs)
-      now.looks = before->second.looks + 1;
-    most = std::max(most, now.looks);
+    Idler& idler = idlers[pid] = std::move(idlers_[pid]);
+    idler.looks = has_idled(pid, idler) ? idler.looks + 1 : 0;
+    most = std::max(most, idler.looks);
   }
   idlers_ = std::move(idlers);
   return most;

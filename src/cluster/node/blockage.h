@@ -6,6 +6,8 @@
 #include <span>
 #include <string>
 
+#include "cluster/node/spin_watch.h"
+
 namespace tessel::node {
 
 /// Tells workers that hang on a disk or a file server from those in a long kernel: some thread
@@ -16,13 +18,19 @@ class Blockage {
   int look(std::span<const int> pids);
   /// For how many looks in a row one of these processes has not woken at all, nor have its other
   /// threads and its children been at work. That is how a lock or a dead server's socket shows.
+  /// A thread that only spins counts as asleep.
   int look_for_idlers(std::span<const int> pids);
 
  private:
+  struct Thread {
+    long long ran_ns = 0;
+    SpinWatch spin;
+  };
   struct Idler {
-    long long ran_ns = 0, helpers_ran_ns = 0;
+    std::map<std::string, Thread> family;  // By a thread's folder in /proc.
     int looks = 0;
   };
+  static bool has_idled(pid_t pid, Idler& idler);
   std::map<int, Idler> idlers_;
 
   struct Sleeper {

@@ -2,13 +2,14 @@
 
 #include <gtest/gtest.h>
 #include <sched.h>
-#include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <csignal>
 #include <thread>
+
+#include "base/file.h"
 
 namespace tessel::node {
 namespace {
@@ -59,25 +60,59 @@ TEST(Blockage, CountsAProcessThatNeverWakesButNotOneThatPolls) {
   }
 }
 
-// Fails: journal/bugs/spinning_worker_is_never_replaced.md. tests/faults/test_spinning.py runs it.
-TEST(Blockage, DISABLED_CountsAProcessThatOnlyYields) {
-  void* const shared =
-      ::mmap(nullptr, sizeof(long), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  const std::atomic_ref turns(*static_cast<long*>(shared));
-  const int spinning[] = {::fork()};
-  ASSERT_GE(spinning[0], 0);
-  for (; spinning[0] == 0; ++turns) ::sched_yield();
+/// The longest that a process which runs `body` for ever is counted as idle, in 25 looks. It has
+/// had the processor between any two.
+int most_looks_at(void (*body)()) {
+  const int pids[] = {::fork()};
+  while (pids[0] == 0) body();
+  clockid_t clock{};
+  EXPECT_EQ(::clock_getcpuclockid(pids[0], &clock), 0);
+  const auto ran_ms = [&] {
+    timespec time{};
+    ::clock_gettime(clock, &time);
+    return 1000 * time.tv_sec + time.tv_nsec / 1'000'000;
+  };
+  std::thread([] {}).join();  // A sanitizer starts a thread of its own with the first.
+  const std::size_t own_threads = paths_in("/proc/self/task").size();
   Blockage blockage;
-  int looks = 0;
-  for (int more = 0; more < 10; ++more) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));  // Time is charged by ticks.
-    for (const long seen = turns; turns < seen + 100;) std::this_thread::yield();
-    looks = blockage.look_for_idlers(spinning);
+  int most = 0;
+  for (int look = 0; look < 25; ++look) {
+    while (paths_in("/proc/self/task").size() > own_threads) ::usleep(1000);
+    for (const long seen = ran_ms(); ran_ms() < seen + 80;) ::usleep(1000);
+    most = std::max(most, blockage.look_for_idlers(pids));
   }
-  ::kill(spinning[0], SIGKILL);
-  ::waitpid(spinning[0], nullptr, 0);
-  ::munmap(shared, sizeof(long));
-  EXPECT_EQ(looks, 9);
+  ::kill(pids[0], SIGKILL);
+  ::waitpid(pids[0], nullptr, 0);
+  return most;
+}
+
+void lock_twice() {
+  pthread_spinlock_t lock{};
+  ::pthread_spin_init(&lock, PTHREAD_PROCESS_PRIVATE);
+  while (true) ::pthread_spin_lock(&lock);
+}
+
+void count_on() {
+  for (volatile double count = 0;;) count = count + 1;
+}
+
+TEST(Blockage, CountsAProcessThatOnlySpins) {
+  EXPECT_EQ(most_looks_at([] { ::sched_yield(); }), 24);
+  EXPECT_EQ(most_looks_at(lock_twice), 24);
+}
+
+TEST(Blockage, ButNotOneThatComputes) {
+  EXPECT_LE(most_looks_at(count_on), int{SpinWatch::kMostStates});
+}
+
+TEST(Blockage, NorOneThatSpinsWhileItsChildComputes) {
+  EXPECT_LT(most_looks_at([] {
+              if (::fork() != 0)
+                while (true) ::sched_yield();
+              ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+              count_on();
+            }),
+            24);
 }
 
 }  // namespace

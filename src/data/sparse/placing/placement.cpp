@@ -11,6 +11,7 @@
 #include "data/sparse/locator.h"
 #include "data/sparse/placing/clusters.h"
 #include "data/sparse/placing/sample.h"
+#include "data/sparse/placing/shared_slots.h"
 #include "data/sparse/placing/slot_sample.h"
 
 namespace tessel::sparse {
@@ -65,14 +66,20 @@ void add_slots(Team& team, const SlotSample& sample, const Layout& layout,
 }
 
 /// Ignores displaced nonzeros, which change the slots little. `clusters` is only for that policy.
+SlotSample::TileOf tiles_under(Policy policy, const Layouts& layouts, const Bins& clusters) {
+  const std::optional<Side> home = home_of(policy);
+  return [home, &clusters,
+          homes = std::make_shared<Locator>(*layouts[index(home.value_or(Side::rows))])](
+             Key key, std::size_t number) mutable {
+    return home ? homes->owner(position_of(key, *home)) : TileId(clusters[number] / kBinsPerTile);
+  };
+}
+
 Estimate estimate(Team& team, const Sorted& matrix, const std::array<SlotSample, 2>& samples,
                   Policy policy, const Layouts& layouts, const Bins& clusters) {
   Estimate estimate{policy};
   const std::optional<Side> home = home_of(policy);
-  Locator homes(*layouts[index(home.value_or(Side::rows))]);
-  const auto tile_of = [&](Key key, std::size_t number) {
-    return home ? homes.owner(position_of(key, *home)) : TileId(clusters[number] / kBinsPerTile);
-  };
+  const SlotSample::TileOf tile_of = tiles_under(policy, layouts, clusters);
   for (const SlotSample& sample : samples)
     if (sample.side() != home)
       add_slots(team, sample, *layouts[index(sample.side())], tile_of, estimate);
@@ -184,12 +191,12 @@ struct Choice {
 /// Tries each policy with layouts of its own, so the choice does not depend on which exist.
 Choice cheapest(Team& team, const Sorted& matrix, const std::vector<Policy>& policies) {
   Choice best{policies.front()};
+  if (policies.back() == Policy::clustered) best.clusters = cluster_rows(team, matrix);
   if (policies.size() == 1) return best;
   const std::array samples{SlotSample(matrix, Side::rows, team.tiles()),
                            SlotSample(matrix, Side::columns, team.tiles())};
   for (double least = INFINITY; const Policy policy : policies) {
     const Layouts layouts = completed(team, matrix, policy, {});
-    if (policy == Policy::clustered) best.clusters = cluster_rows(team, matrix);
     const double cost =
         best.estimates.emplace_back(estimate(team, matrix, samples, policy, layouts, best.clusters))
             .cost;
@@ -208,13 +215,21 @@ Side other_than(Side side) { return side == Side::rows ? Side::columns : Side::r
 
 /// Keeps the `layouts` that exist.
 Layouts layouts_for(Team& team, const Sorted& matrix, const Choice& choice, Layouts layouts) {
-  const Side away = other_than(home_of(choice.policy).value_or(Side::columns));
-  const bool chooses_away = home_of(choice.policy) && !layouts[index(away)];
+  const Layouts existing = layouts;
   for (std::size_t i = 0; i < layouts.size(); ++i)
     if (!layouts[i]) layouts[i] = choice.layouts[i];
   layouts = completed(team, matrix, choice.policy, layouts);
-  if (const SharedLayout few = chooses_away ? on_few_owners(team, matrix, away, layouts) : nullptr)
-    layouts[index(away)] = few;
+  const std::optional<Side> home = home_of(choice.policy);
+  for (const Side side : {Side::rows, Side::columns}) {
+    SharedLayout& layout = layouts[index(side)];
+    if (side == home || existing[index(side)] || is_square(matrix.shape)) continue;
+    SharedLayout better = home ? on_few_owners(team, matrix, side, layouts) : nullptr;
+    if (!better && team.tiles() > 3 && !layout->is_replicated())
+      better = layout_that_shares_slots(team, SlotSample(matrix, side, team.tiles()),
+                                        tiles_under(choice.policy, layouts, choice.clusters),
+                                        *layout, kSlotCost + kRemoteSlotCost);
+    if (better) layout = better;
+  }
   return layouts;
 }
 
@@ -290,8 +305,7 @@ NonzeroPlacement place(Team& team, const Sorted& matrix, dense::Registry& regist
   if (const std::optional<Side> home = home_of(choice.policy)) {
     placement.bins = send_home(team, matrix, *home, *layouts[index(*home)]);
   } else {
-    placement.bins =
-        placement.estimates.empty() ? cluster_rows(team, matrix) : std::move(choice.clusters);
+    placement.bins = std::move(choice.clusters);
   }
   return placement;
 }

@@ -76,20 +76,6 @@ std::vector<double> most_work(collectives::Team& team, const Layout& layout,
   return most;
 }
 
-/// Adds up all workers' counts for each of this one's tiles.
-std::vector<std::int64_t> totals_of(collectives::Team& team, ByTile<std::int64_t>& counts) {
-  struct Count {
-    std::int64_t tile, value;
-  };
-  std::vector<Count> held;
-  for (const auto& [tile, count] : counts.all()) held.push_back({tile, count});
-  std::vector<std::int64_t> totals(team.own_tiles().size());
-  for (const Count& count :
-       deliver_each(team, held, [&](const Count& c) { return team.owner_of(TileId(c.tile)); }))
-    totals[count.tile - team.own_tiles().begin] += count.value;
-  return totals;
-}
-
 std::vector<std::int64_t> points_by_tile(collectives::Team& team, const Layout& layout,
                                          std::span<const std::int64_t> positions) {
   ByTile<std::int64_t> counts;
@@ -137,6 +123,19 @@ std::array<Weights, 2> other_prices(Weights weights, double points, double eleme
 }
 
 }  // namespace
+
+std::vector<std::int64_t> totals_of(collectives::Team& team, ByTile<std::int64_t>& counts) {
+  struct Count {
+    std::int64_t tile, value;
+  };
+  std::vector<Count> held;
+  for (const auto& [tile, count] : counts.all()) held.push_back({tile, count});
+  std::vector<std::int64_t> totals(team.own_tiles().size());
+  for (const Count& count :
+       deliver_each(team, held, [&](const Count& c) { return team.owner_of(TileId(c.tile)); }))
+    totals[count.tile - team.own_tiles().begin] += count.value;
+  return totals;
+}
 
 double element_cost(std::int64_t elements, int tiles) {
   return elements / tiles > 200'000 ? 4 : elements / tiles > 30'000 ? 2 : 0.7;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "data/dense/layout.h"
+#include "data/sparse/by_tile.h"
 #include "data/sparse/sorted.h"
 
 namespace tessel::sparse {
@@ -26,7 +27,10 @@ double element_cost(std::int64_t elements, int tiles);
 /// only a guess, and the time and memory of set-up go by the nonzeros alone.
 double most_nonzeros(double nonzeros, double elements, int tiles);
 
-/// In those units, if each tile takes the nonzeros at its own positions.
+/// Adds up all workers' counts for each of this one's tiles. Collective.
+std::vector<std::int64_t> totals_of(collectives::Team& team, ByTile<std::int64_t>& counts);
+
+/// In units of a nonzero, if each tile takes the nonzeros at its own positions.
 struct TileWork {
   double mean = 0, most = 0;
   double most_at_any_price = 0;  // Of those that a layout allows for, scaled to the same mean.

@@ -1,0 +1,66 @@
+"""No process receives many times the mean if a matrix's nonzeros crowd in neighbouring columns or rows."""
+
+import numpy as np
+import pytest
+import scipy.sparse
+
+from support import events_in
+
+PROCESSES = 32
+
+
+def answer_of_an_even_run(tessel, matrix, text):
+    scipy.sparse.save_npz(tessel.directory / "A.npz", matrix, compressed=False)
+    program = tessel.write('region Rays = [0..?]\nregion Cells = [0..?]\n' + text)
+    printed = tessel("run", program, "-n", PROCESSES, "--events", "events").stdout
+    end = events_in(tessel.directory / "events", "finished")[-1]
+    assert end["max_received_bytes"] < 6 * end["sent_bytes"] / PROCESSES
+    return float(printed)
+
+
+def matrix_of(rows, columns, shape):
+    return scipy.sparse.csr_matrix((np.random.default_rng(2).random(rows.size), (rows, columns)), shape=shape)
+
+
+def with_long_rows(rays, length):
+    """A diagonal, and 1,000 rows with more entries in the first tile's columns."""
+    cells = 500_000
+    rows = np.r_[np.arange(rays), np.repeat(np.arange(0, rays, rays // 1000), length)]
+    columns = np.r_[cells // rays * np.arange(rays), np.random.default_rng(1).integers(0, 15_000, 1000 * length)]
+    return matrix_of(rows, columns, (rays, cells))
+
+
+MATRIX = 'input A: [Rays, Cells] f64 from "A.npz"\n'
+SHAPES = {
+    "every tile has every crowded cell": lambda: with_long_rows(100_000, 1000),
+    "a few tiles have each": lambda: with_long_rows(100_000, 100),
+    "crowded rows": lambda: with_long_rows(100_000, 1000).T.tocsr(),
+    "square": lambda: with_long_rows(500_000, 1000),
+}
+
+
+@pytest.mark.parametrize("shape, before", [*((shape, "") for shape in SHAPES),
+                                           ("every tile has every crowded cell", "x[0] = 1\nassert sum(x) > 0\n")])
+def test_products(tessel, shape, before):
+    matrix = SHAPES[shape]()
+    total = answer_of_an_even_run(tessel, matrix, MATRIX + "var x: [Cells] f64 = 1\n" + before + """var y: [Rays] f64
+        iterate k in 0..60 {
+          [r in Rays] y = sum[c in Cells](A[r, c] * x[c])
+          [c in Cells] x = sum[r in Rays](A[r, c] * y[r])
+          x /= norm(x)
+        }
+        print sum(x)""")
+    x = np.ones(matrix.shape[1])
+    for _ in range(60):
+        x = matrix.T @ (matrix @ x)
+        x /= np.sqrt((x * x).sum())
+    assert total == pytest.approx(x.sum())
+
+
+def test_a_histogram_for_each_column(tessel):
+    random, rows = np.random.default_rng(1), np.repeat(np.arange(20_000), 20)
+    matrix = matrix_of(rows, random.integers(0, np.where(random.random(rows.size) < 0.9, 4000, 128_000)), (20_000, 128_000))
+    total = answer_of_an_even_run(tessel, matrix, MATRIX + """var counts: [Cells] int[16]
+        [c in Cells] counts = histogram(16, 0, 1)[r in Rays](A[r, c])
+        print sum[c in Cells](counts[c][8])""")
+    assert total == np.count_nonzero((matrix.data >= 0.5) & (matrix.data < 0.5625))
