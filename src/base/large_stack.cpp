@@ -70,13 +70,16 @@ Stack map_whole_stack(std::size_t bytes) {
   return {static_cast<char*>(low), bytes};
 }
 
-/// Whether so many bytes that grow downwards were mapped just below `end`.
-bool map_seed(char* end, std::size_t bytes) {
-  void* const low =
-      mmap(end - bytes, bytes, PROT_READ | PROT_WRITE, kStackFlags | MAP_GROWSDOWN, -1, 0);
-  if (low != MAP_FAILED && low != end - bytes)
-    munmap(low, bytes);  // Another thread has that place.
-  return low == end - bytes;
+/// Whether a page that grows downwards was mapped just below `end`.
+bool map_seed(char* end) {
+  constexpr std::size_t kPage = 4096;
+  void* const low = mmap(end - kPage, kPage, PROT_READ | PROT_WRITE,
+                         kStackFlags | MAP_GROWSDOWN | MAP_FIXED_NOREPLACE, -1, 0);
+  if (low == end - kPage)
+    madvise(low, kPage, MADV_NOHUGEPAGE);
+  else if (low != MAP_FAILED)
+    munmap(low, kPage);  // An older kernel takes the place as a hint.
+  return low == end - kPage;
 }
 
 /// The kernel extends this one on demand, so only what is used counts against `ulimit -v`. Nothing
@@ -85,14 +88,13 @@ bool map_seed(char* end, std::size_t bytes) {
 /// may be a row of them, each of which grows until it meets the next.
 Stack map_growing_stack(std::size_t most_bytes) {
   constexpr std::uintptr_t kLowest = 32ULL << 40, kHighest = 40ULL << 40, kApart = 8 * kStackBytes;
-  constexpr std::size_t kFirstBytes = 8 << 20, kPage = 4096;
   const std::size_t step = std::bit_floor(std::min(most_bytes, kStackBytes));
   for (std::uintptr_t top = kHighest; top > kLowest; top -= kApart) {
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
     char* const end = reinterpret_cast<char*>(top);
-    if (!map_seed(end, std::min(kFirstBytes, step))) continue;
+    if (!map_seed(end)) continue;  // Another thread has that place.
     std::size_t bytes = step;
-    while (bytes < kStackBytes && map_seed(end - bytes, kPage)) bytes += step;
+    while (bytes < kStackBytes && map_seed(end - bytes)) bytes += step;
     return {end - bytes, bytes};
   }
   return {};
