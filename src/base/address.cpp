@@ -87,13 +87,15 @@ std::string default_host(const std::vector<Interface>& all) {
 // it free too. A local socket named after the port warns it off, and vanishes with this process.
 bool reserve(std::uint16_t port) {
   static std::mutex mutex;
-  static std::deque<FileDescriptor> reservations;
+  static std::deque<std::pair<std::uint16_t, FileDescriptor>> reservations;
+  const std::scoped_lock lock(mutex);
+  if (std::ranges::any_of(reservations, [&](const auto& own) { return own.first == port; }))
+    return true;
   FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   sockaddr_un name{.sun_family = AF_UNIX};
   fmt::format_to(name.sun_path + 1, "tessel-port-{}", port);
   if (::bind(socket.get(), reinterpret_cast<sockaddr*>(&name), sizeof name) != 0) return false;
-  const std::scoped_lock lock(mutex);
-  reservations.push_back(std::move(socket));
+  reservations.emplace_back(port, std::move(socket));
   if (reservations.size() > 4) reservations.pop_front();
   return true;
 }
@@ -151,6 +153,8 @@ bool is_free(const Address& address) try {
 } catch (const WorldError&) {
   return false;
 }
+
+bool reserve_if_free(const Address& address) { return reserve(address.port) && is_free(address); }
 
 std::uint16_t free_port(const std::string& host, PortRange ports) {
   constexpr PortRange kBelowEphemeral{10000, 32000};

@@ -60,7 +60,7 @@ std::string remote_script(const Request& request, const Words& options) {
       "job={}\nif [ ! -O \"$job\" ] ||\n"
       "[ \"$(cat \"$job/keys/job.pem\" 2>/dev/null)\" != \"$(printf %s {})\" ]; then\n"
       "job=$(mktemp -d) && mkdir -m 700 \"$job/keys\" \"$job/addresses\" || exit 75\n"
-      "trap 'rm -rf \"$job\"' EXIT\n",
+      "trap 'rm -rf \"$job\"' EXIT\n: > \"$job/keys/borrowed\"\n",
       for_shell(request.job_directory), for_shell(keys.read("job.pem").value_or("")));
   for (const char* part : {"keys", "addresses"}) {
     const OwnFolder folder = request.job_folder->make_folder(part);

@@ -17,18 +17,17 @@ namespace {
 /// The first of a range if possible, since nodes leave those alone.
 std::uint16_t new_port(const std::string& host, net::PortRange allowed) {
   for (std::uint16_t port = allowed.first; port < ports_for_nodes(allowed).first; ++port) {
-    if (net::is_free({host, port})) return port;
+    if (net::reserve_if_free({host, port})) return port;
   }
   return net::free_port(host, allowed);
 }
 
-/// Every other port from `first`, since the next may be for another purpose. Free ones come first.
-std::vector<std::uint16_t> ports_from(int first, const std::string& host, net::PortRange allowed) {
+/// Every other port from `first`, since the next may be for another purpose.
+std::vector<std::uint16_t> ports_from(int first, net::PortRange allowed) {
   constexpr int kCount = 4;
   const int last = std::min<int>(first + 2 * (kCount - 1), allowed.first ? allowed.last : 65535);
   std::vector<std::uint16_t> ports;
   for (int port = first; port <= last; port += 2) ports.push_back(port);
-  std::ranges::stable_partition(ports, [&](auto port) { return net::is_free({host, port}); });
   return ports;
 }
 
@@ -48,12 +47,18 @@ std::vector<std::uint16_t> lasting_ports(const Request& request, const std::stri
   std::istringstream(request.job_folder->read(file).value_or("")) >> port;
   const bool is_allowed = allowed.first == 0 || (allowed.first <= port && port <= allowed.last);
   if (port != 0 && is_allowed) {
-    std::vector<std::uint16_t> ports = ports_from(port, host, allowed);
-    if (net::is_free({host, ports.front()})) return ports;
+    std::vector<std::uint16_t> ports = ports_from(port, allowed);
+    const auto free = std::ranges::find_if(ports, [&](auto each) {
+      return net::reserve_if_free({host, each});
+    });
+    if (free != ports.end()) {
+      std::rotate(ports.begin(), free, ports.end());
+      return ports;
+    }
   }
   port = new_port(host, allowed);
   request.job_folder->replace(file, std::to_string(port));
-  return ports_from(port, host, allowed);
+  return ports_from(port, allowed);
 }
 
 Reception::Reception(const Request& request)

@@ -35,6 +35,19 @@ net::Credentials credentials_of(const OwnFolder& folder) {
       fmt::format("cannot read {}: is that one of your jobs' directories?", folder.path("keys")));
 }
 
+std::map<std::string, std::string> keys_if_borrowed(const OwnFolder& folder) {
+  std::map<std::string, std::string> files;
+  if (const auto keys = folder.find_folder("keys"); keys && keys->has("borrowed"))
+    for (const std::string& name : keys->names()) files[name] = keys->read(name).value_or("");
+  return files;
+}
+
+void put_back(const std::string& path, const std::map<std::string, std::string>& files) {
+  const OwnFolder keys = OwnFolder::make(path).make_folder("keys");
+  for (const auto& [name, text] : files)
+    if (!keys.has(name)) keys.replace(name, text, Durability::cached);
+}
+
 /// The text of the last of these facts that was not among the `earlier`.
 template <class Text>
 std::optional<Text> new_text(const life::Book& book, std::vector<life::Fact> life::JobState::*facts,
@@ -62,6 +75,7 @@ std::string name_of(const std::string& text) { return fmt::format("{:016x}", has
 JobDirectory::JobDirectory(JobFolder folder, int least_restarts)
     : folder_(std::move(folder)),
       credentials_(credentials_of(*folder_)),
+      borrowed_keys_(keys_if_borrowed(*folder_)),
       restarts_(std::max(restarts_in(*folder_), least_restarts)),
       keys_name_(name_of(credentials_.authority)),
       job_name_(restarts_ ? name_of(keys_name_ + std::to_string(restarts_)) : keys_name_),
@@ -75,6 +89,7 @@ std::string JobDirectory::job_secret() const {
 bool JobDirectory::is_lost() const {
   bool is_lost = false;
   if_possible([&] {
+    if (!borrowed_keys_.empty()) return put_back(folder_->path(), borrowed_keys_);
     const auto file = open_own_file(folder_->path("keys/") + net::kCertificateFile, O_RDONLY);
     is_lost = !file || file->read_to_end() != credentials_.authority;
   });

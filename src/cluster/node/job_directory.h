@@ -2,6 +2,7 @@
 //
 //   keys/            from net::make_keys, before any node starts
 //   keys/restarts    how often the finished job has been run from the start again
+//   keys/borrowed    marks a copy that was made for one node, in its machine's temporary folder
 //   addresses/NAME   where each node, the coordinator and the client listen, and a later client may
 //   job.facts/       what has happened to the job; see life/facts.h
 //   inputs           see input_list.h; and shared_list.h for inputs.workers/
@@ -12,6 +13,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,6 +48,7 @@ class JobDirectory {
   net::Security security() const { return net::Security(credentials_); }
   /// Whether its path no longer leads to this job's keys: the user has removed the directory, or
   /// given it to another job or restart. That ends the job. False if it cannot be told just now.
+  /// Only a site's cleaner removes borrowed keys, so those are put back instead.
   bool is_lost() const;
   /// Differs from job to job, because their keys do.
   const std::string& keys_name() const { return keys_name_; }
@@ -96,6 +99,7 @@ class JobDirectory {
  private:
   JobFolder folder_;
   net::Credentials credentials_;
+  std::map<std::string, std::string> borrowed_keys_;  // By their files' names.
   int restarts_;
   std::string keys_name_, job_name_;
   life::Book book_;
