@@ -11,6 +11,7 @@
 
 #include "base/files/strided.h"
 #include "base/files/table_layout.h"
+#include "base/scanner.h"
 
 namespace tessel::files {
 namespace {
@@ -79,16 +80,14 @@ class Table : public BufferedSource {
   void take_as_matrix(const std::vector<Column>& columns) {
     is_matrix_ = true;
     survey(columns, ColumnChoice::all);
-    shape.push_back(layout_.width);
+    shape.push_back(layout_.numbers_in_a_row());
     element = parsed(Element::of(layout_.columns[0].wanted));
   }
 
   /// Each row is one element, with its numbers in order.
   void take_by_place(const std::vector<Column>& columns, Type item) {
     survey(columns, ColumnChoice::by_place);
-    if (layout_.width != layout_.columns.size())
-      throw Malformed(fmt::format("expected {} numbers in a row, but found {}",
-                                  layout_.columns.size(), layout_.width));
+    if (layout_.numbers_in_a_row() != layout_.columns.size()) layout_.refuse_width();
     for (; item.kind == Type::Kind::small; item = Type(item.fields[0]))
       shape.push_back(item.length);
     element = parsed(element_of(item));
@@ -107,6 +106,11 @@ class Table : public BufferedSource {
         stated_.has_comments = word == "comments=skip";
       } else if (word == "header=none" || word == "header=numbers") {
         stated_.has_column_numbers = word == "header=numbers";
+      } else if (Scanner rest{word}; rest.take("header=line")) {
+        std::int64_t line = 0;
+        if (!rest.take_number(line) || !rest.at_end() || line < 1)
+          throw Malformed("expected a line's number, as in header=line3, but found " + word);
+        stated_.header_index = line - 1;
       } else if (word == "row_names=none" || word == "row_names=skip") {
         stated_.has_row_names = word == "row_names=skip";
       } else if (word == "totals=none") {

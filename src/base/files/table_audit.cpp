@@ -6,6 +6,9 @@
 #include <array>
 #include <set>
 
+#include "base/files/table_totals.h"
+#include "base/files/table_words.h"
+
 namespace tessel::files {
 namespace {
 
@@ -20,7 +23,7 @@ enum Initial { kDigit, kLetter, kOther, kInitials };
 
 Initial initial_of(std::string_view cell) {
   const unsigned char first = cell.empty() ? 0 : cell[0];
-  if ((first >= '0' && first <= '9') || first == '-' || first == '+' || first == '.') return kDigit;
+  if (starts_as_number(cell)) return kDigit;
   return ((first | 32) >= 'a' && (first | 32) <= 'z') || first >= 0x80 ? kLetter : kOther;
 }
 
@@ -103,22 +106,22 @@ class OtherHeaders {
   void see_comment(const TableLayout& layout, std::string_view text, LineNumber line) const {
     const Cells cells = names_in(uncommented(text), layout.separator);
     const std::size_t known = count_names(cells);
-    if (!layout.fits(cells) || (layout.separator == ' ' && is_prose(cells)) ||
+    if (!layout.fits(cells) || (layout.separator == ' ' && is_sentence(cells, true)) ||
         (known < 2 && (!is_comment(layout.header) || 2 * known < layout.width ||
                        std::ranges::any_of(cells, is_number))))
       return;
     for (const Column& column : layout.columns) {
       const std::vector<std::size_t> found = columns_called(cells, column.name);
       if (std::ranges::count(found, column.index) == 0 && (known > 1 || !found.empty()))
-        refuse(line);
+        refuse(line, ". If it is only a comment, add :comments=skip to the path");
     }
   }
 
   void see_row(const TableLayout& layout, const Cells& cells, LineNumber line) const {
-    const auto starts_as_number = [&](const Column& column) {
-      return !column.patterns.empty() || initial_of(cells[column.index]) == kDigit;
+    const auto may_be_number = [&](const Column& column) {
+      return !column.patterns.empty() || starts_as_number(cells[column.index]);
     };
-    if (names_.empty() || std::ranges::all_of(layout.columns, starts_as_number) ||
+    if (names_.empty() || std::ranges::all_of(layout.columns, may_be_number) ||
         !layout.reads_text(cells))
       return;
     if (count_names(cells) > (std::ranges::any_of(cells, is_number) ? 1U : 0U)) refuse(line);
@@ -130,98 +133,14 @@ class OtherHeaders {
         cells, [&](std::string_view cell) { return names_.contains(plain_name(cell)); });
   }
 
-  [[noreturn]] static void refuse(LineNumber line) {
+  [[noreturn]] static void refuse(LineNumber line, std::string_view otherwise = "") {
     throw Malformed(fmt::format(
         "line {} seems to be a header that differs from the first. Give all the rows the same "
-        "columns in one order, and remove that line",
-        line));
+        "columns in one order, and remove that line{}",
+        line, otherwise));
   }
 
   std::set<std::string> names_;
-};
-
-/// A spreadsheet's totals and means. Such a word may also be one of a column's ordinary values.
-class Totals {
- public:
-  void see_row(const Cells& cells, const Cells& first_row, LineNumber line) {
-    at_end_ = {};
-    bool is_leading = true;
-    for (std::size_t i = 0; i < cells.size(); is_leading = is_leading && cells[i].empty(), ++i) {
-      if (cells[i].size() < 3 || initial_of(cells[i]) == kDigit) continue;
-      const bool is_remark =
-          !is_leading && std::ranges::count(cells[i], ' ') > 1 &&
-          !is_among(first_word(cells[i].substr(cells[i].find(' ') + 1)), "for of in");
-      const bool is_total = !is_remark && says_total(cells[i]);
-      // In capitals, MIN or STD is as likely a station.
-      const bool lists_statistics = i < first_row.size() && says_statistic(first_row[i]) &&
-                                    std::islower(static_cast<unsigned char>(first_row[i][1])) != 0;
-      const bool is_statistic = is_leading && says_statistic(cells[i]) && !lists_statistics;
-      if (!is_total && !is_statistic) continue;
-      const Label label{line, std::string(cells[i])};
-      const bool is_out_of_place = (i < first_row.size() && is_number(first_row[i])) ||
-                                   (is_leading && i > 0 && !first_row[0].empty());
-      if (is_out_of_place) refuse(label);
-      count_ += is_total ? 1 : 0;
-      if (is_leading || count_ == 1) at_end_ = label;
-      if (is_leading && is_total) leading_ = label;
-    }
-  }
-
-  void finish() const {
-    if (at_end_.line != 0) refuse(at_end_);
-    if (leading_.line != 0 && count_ == 1) refuse(leading_);
-  }
-
- private:
-  struct Label {
-    LineNumber line = 0;
-    std::string text;
-  };
-
-  static bool is_letter(char c) { return initial_of({&c, 1}) == kLetter; }
-
-  static std::string_view first_word(std::string_view cell) {
-    const auto* begin = std::ranges::find_if(cell, is_letter);
-    return {begin, std::find_if_not(begin, cell.end(), is_letter)};
-  }
-
-  static std::string_view last_word(std::string_view cell) {
-    const auto end = std::find_if(cell.rbegin(), cell.rend(), is_letter);
-    return {std::find_if_not(end, cell.rend(), is_letter).base(), end.base()};
-  }
-
-  /// Few labels pass this, which is much quicker than a list of words.
-  static bool starts_with_any(std::string_view word, std::initializer_list<const char*> pairs) {
-    return word.size() > 2 && std::ranges::any_of(pairs, [&](const char* pair) {
-             return (word[0] | 32) == pair[0] && (word[1] | 32) == pair[1];
-           });
-  }
-
-  static bool says_total(std::string_view cell) {
-    const auto is_total = [](std::string_view word) {
-      return starts_with_any(word, {"to", "su", "gr", "ge"}) &&
-             is_among(word, "total totals subtotal grandtotal summe gesamt");
-    };
-    // In capitals, SUM is also a station.
-    return is_total(first_word(cell)) || is_total(last_word(cell)) || cell == "Sum";
-  }
-
-  static bool says_statistic(std::string_view cell) {
-    return starts_with_any(cell, {"su", "me", "av", "co", "st", "mi", "ma"}) &&
-           cell.substr(first_word(cell).size(), 1).find_first_not_of(" :(.") == kNone &&
-           is_among(first_word(cell),
-                    "sum mean median average avg count std stdev min max minimum maximum");
-  }
-
-  [[noreturn]] static void refuse(const Label& label) {
-    throw Malformed(
-        fmt::format("line {}, \"{:.40}\", seems to sum up the others. Remove it, or add "
-                    ":totals=none to the path if it is a row",
-                    label.line, label.text));
-  }
-
-  Label at_end_, leading_;  // In the last row so far; and the last total that begins its row.
-  std::int64_t count_ = 0;
 };
 
 /// A row with a cell too many still fits if its last is empty.
@@ -286,7 +205,8 @@ class Audit {
  public:
   explicit Audit(TableLayout& layout) : layout_(layout), other_headers_(layout) {}
 
-  void run(TableCursor& cursor) {
+  void run(ByteSource& contents, TableCursor::Place start) {
+    TableCursor cursor(contents, start);
     layout_.places.push_back(cursor.place());
     while (const auto text = cursor.next_line()) {
       const LineNumber line = cursor.place().lines;
@@ -294,7 +214,7 @@ class Audit {
       if (role == TableLayout::Role::blank) empty_rows_.see_blank(layout_, *text, line);
       if (role == TableLayout::Role::comment) {
         marked_rows_.see_comment(layout_, *text, line);
-        other_headers_.see_comment(layout_, *text, line);
+        if (!layout_.stated.has_comments) other_headers_.see_comment(layout_, *text, line);
       }
       if (role == TableLayout::Role::row &&
           see_row(cursor.whole_row(*text, layout_.separator), line) &&
@@ -303,7 +223,7 @@ class Audit {
     }
     marked_rows_.finish(layout_);
     extra_cells_.finish(layout_);
-    totals_.finish();
+    totals_.finish(contents, layout_, first_row_);
     empty_rows_.finish(layout_, first_row_);
     if (!layout_.is_width_settled) --layout_.width;
   }
@@ -314,31 +234,30 @@ class Audit {
     layout_.split(row, line, cells_);
     other_headers_.see_row(layout_, cells_, line);
     if (is_blank(row)) return layout_.chooses(cells_);
-    if (++rows_seen_ == 1) {
-      first_line_ = line;
-      split_cells(first_text_ = row, layout_.separator, first_row_);
-    }
-    if (rows_seen_ == 2) expect_no_units();
+    if (first_row_.empty()) split_cells(first_text_ = row, layout_.separator, first_row_);
     marked_rows_.see_row(cells_);
     extra_cells_.see_row(layout_, row, cells_, line);
     if (layout_.chooses_rows() && !layout_.chooses(cells_)) return false;
-    if (layout_.stated.may_have_totals) totals_.see_row(cells_, first_row_, line);
+    if (layout_.stated.keeps_empty_rows != true) expect_no_heading(row, line);
+    if (layout_.stated.may_have_totals) totals_.see_row(row, cells_, first_row_, line);
     if (row[row.find_last_not_of(' ')] != layout_.separator) layout_.is_width_settled = true;
     if (layout_.separator != ',' || row.find('"') != kNone) note_decimals(row);
     return true;
   }
 
-  /// The first row has no number, and has text where the second has one.
-  void expect_no_units() const {
-    if (layout_.header.empty() || std::ranges::any_of(first_row_, is_number) ||
-        layout_.reads_text(first_row_) || !layout_.chooses(first_row_))
+  /// Units, a heading or a footnote, which would be read as NaNs: it has no number, and has text
+  /// where the rows have numbers.
+  void expect_no_heading(std::string_view row, LineNumber line) const {
+    const std::string_view read = cells_[layout_.columns[0].index];
+    if (starts_as_number(read) || std::ranges::any_of(cells_, is_number) ||
+        layout_.reads_text(cells_))
       return;
-    for (std::size_t i = 0; i < layout_.width; ++i)
-      if (is_text(first_row_[i]) && is_number(cells_[i]))
+    for (std::size_t i = 0; i < layout_.held.size(); ++i)
+      if (is_text(cells_[i]) && layout_.held[i].is_numeric())
         throw Malformed(fmt::format(
-            "line {}, \"{:.80}\", may be a row or a part of the header. Put # before it, or write "
-            "nan in its empty cells",
-            first_line_, first_text_));
+            "line {}, \"{:.80}\", may be a remark or a row without values. Put # before it, or add "
+            ":empty_rows=nan to the path if it is a row",
+            line, row));
   }
 
   /// A number such as 0,5 or 12.25 shows which mark is the decimal one.
@@ -365,8 +284,6 @@ class Audit {
   Totals totals_;
   ExtraCells extra_cells_;
 
-  std::int64_t rows_seen_ = 0;
-  LineNumber first_line_ = 0;
   std::string first_text_;
   Cells first_row_, cells_;
 };
@@ -374,8 +291,7 @@ class Audit {
 }  // namespace
 
 void audit_rows(ByteSource& contents, TableCursor::Place start, TableLayout& layout) {
-  TableCursor cursor(contents, start);
-  Audit(layout).run(cursor);
+  Audit(layout).run(contents, start);
 }
 
 void expect_no_octave_variables(ByteSource& contents, TopLines& top, ColumnChoice choice) {

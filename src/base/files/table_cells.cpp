@@ -45,9 +45,19 @@ bool split_cells(std::string_view row, char separator, Cells& cells) {
   return true;
 }
 
+Cells cells_of(std::string_view row, char separator) {
+  Cells cells;
+  split_cells(row, separator, cells);
+  return cells;
+}
+
 bool is_blank(std::string_view line) {
   return std::ranges::all_of(
       line, [](char c) { return is_space(c) || c == ',' || c == ';' || c == '|'; });
+}
+
+bool is_all_signs(std::string_view line) {
+  return !is_blank(line) && line.find_first_not_of("-=_*~+!/: \t,;|") == line.npos;
 }
 
 bool is_comment(std::string_view line) {
@@ -84,6 +94,10 @@ std::optional<bool> truth_in(std::string_view cell) {
 bool is_number(std::string_view cell) {
   std::string buffer;
   return real_in(respelled(cell, buffer)).has_value();
+}
+
+bool starts_as_number(std::string_view cell) {
+  return !cell.empty() && (is_digit(cell[0]) || cell[0] == '-' || cell[0] == '+' || cell[0] == '.');
 }
 
 bool is_text(std::string_view cell) {

@@ -8,14 +8,19 @@
 #include "base/files/table_audit.h"
 #include "base/files/table_header.h"
 #include "base/files/table_numbers.h"
+#include "base/files/table_words.h"
 
 namespace tessel::files {
+
+bool TableLayout::uses(std::size_t index) const {
+  return std::ranges::count(columns, index, &Column::index) > 0;
+}
 
 TableLayout::Role TableLayout::role_of(std::string_view line) const {
   if (is_blank(line))
     return stated.keeps_empty_rows == true && (width == 1 || is_empty_row(line)) ? Role::row
                                                                                  : Role::blank;
-  if (line == header || line == units) return Role::header;
+  if (line == header || line == units || titles.contains(line)) return Role::header;
   return stated.has_comments != false && is_comment(line) ? Role::comment : Role::row;
 }
 
@@ -45,6 +50,39 @@ bool TableLayout::chooses(const Cells& cells) const {
   });
 }
 
+bool TableLayout::is_row(std::string_view line) const {
+  const Cells cells = cells_of(line, separator);
+  return role_of(line) == Role::row && fits(cells) && !reads_text(cells);
+}
+
+bool TableLayout::is_rule(std::string_view line) const {
+  const bool is_drawn =
+      line.find(separator == '|' ? "---" : "----") != line.npos || line.find("===") != line.npos;
+  return is_all_signs(line) && ((is_drawn && width > 1) || !fits(cells_of(line, separator)));
+}
+
+bool TableLayout::are_words_of_a_title(const Cells& cells) const {
+  return separator == ' ' &&
+         std::ranges::count_if(cells, is_word) >= std::ranges::count_if(cells, is_number) &&
+         (is_sentence(cells) ||
+          (is_dated_title(cells) && std::ranges::none_of(held, &Held::four_digits)));
+}
+
+void TableLayout::note_kinds(std::span<const std::string_view> lines) {
+  held.assign(width, {});
+  for (const std::string_view line : lines) {
+    const Cells cells = cells_of(line, separator);
+    if (!fits(cells) || std::ranges::none_of(cells, is_number) || line == header) continue;
+    for (std::size_t i = 0; i < width; ++i) {
+      held[i].numbers |= is_number(cells[i]);
+      held[i].text |= is_text(cells[i]);
+      held[i].gaps |= is_missing(cells[i]);
+      held[i].four_digits |=
+          cells[i].size() == 4 && cells[i].find_first_not_of("0123456789") == line.npos;
+    }
+  }
+}
+
 std::optional<std::string_view> TableLayout::next_row(TableCursor& cursor, Cells& cells) const {
   while (const auto line = cursor.next_line()) {
     if (role_of(*line) != Role::row) continue;
@@ -69,6 +107,11 @@ void TableLayout::split(std::string_view row, std::int64_t line, Cells& cells) c
             : ""));
 }
 
+void TableLayout::refuse_width() const {
+  throw Malformed(fmt::format("expected {} numbers in a row, but found {}", columns.size(),
+                              numbers_in_a_row()));
+}
+
 TableLayout survey_table(ByteSource& contents, std::vector<TableLayout::Column> columns,
                          ColumnChoice choice, const TableLayout::Stated& stated) {
   TableLayout layout{.columns = std::move(columns), .stated = stated};
@@ -76,8 +119,13 @@ TableLayout survey_table(ByteSource& contents, std::vector<TableLayout::Column> 
   expect_no_octave_variables(contents, top, choice);
   const TableCursor::Place start =
       choice == ColumnChoice::by_name ? find_header(top, layout) : find_numbers(top, layout);
-  while (choice == ColumnChoice::all && layout.columns.size() < layout.width)
-    layout.columns.push_back({"", layout.columns[0].wanted, layout.columns.size()});
+  if (choice != ColumnChoice::by_name) {
+    const std::size_t first = stated.has_row_names == true ? 1 : 0;
+    if (choice == ColumnChoice::all)
+      layout.columns.resize(layout.width - first, TableLayout::Column(layout.columns[0]));
+    if (layout.width < first + layout.columns.size()) layout.refuse_width();
+    for (std::size_t i = 0; i < layout.columns.size(); ++i) layout.columns[i].index = first + i;
+  }
   audit_rows(contents, start, layout);
   if (layout.rows == 0 && layout.chooses_rows())
     throw Malformed(

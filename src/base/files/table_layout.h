@@ -1,12 +1,14 @@
 // Finds a table's header, separator and rows, and keeps no values. Every line is accounted for:
 //
-//   titles and comments     table_header.h, or table_numbers.h if no column is chosen by its name
-//   the header, and units   likewise
-//   rows and comments       table_audit.h
+//   titles, the header, its units   table_header.h, or table_numbers.h if no column is named
+//   rows and comments               table_audit.h
 //
+// The rows decide: their separator, their width, and the kinds of cell that each column holds.
 // Where a line can be read in two ways that give other values, it is Malformed, and the message
 // names the line and the option that settles it.
 #pragma once
+
+#include <set>
 
 #include "base/files/elements.h"
 #include "base/files/table_cursor.h"
@@ -25,6 +27,13 @@ struct TableLayout {
   struct Stated {
     std::optional<bool> keeps_empty_rows, has_comments, has_column_numbers, has_row_names;
     bool may_have_totals = true;
+    std::optional<std::size_t> header_index;  // Of its line, from 0. All above it is skipped.
+  };
+  /// What a column holds in the first rows.
+  struct Held {
+    bool numbers = false, text = false, gaps = false;
+    bool four_digits = false;  // As a year has.
+    bool is_numeric() const { return numbers && !text; }
   };
   enum class Role { row, blank, comment, header };
   static constexpr std::int64_t kRowsPerPlace = 256;
@@ -33,6 +42,8 @@ struct TableLayout {
   Stated stated;
   std::string header, units;       // Those lines. Empty if columns are taken by their places.
   std::vector<std::string> names;  // The header's cells, with any empty ones at its end.
+  std::set<std::string, std::less<>> titles;  // Other lines above the rows that may come again.
+  std::vector<Held> held;
   char separator = ' ';
   bool has_commas = false, has_points = false;  // As decimal marks.
   std::size_t width = 0;
@@ -41,7 +52,9 @@ struct TableLayout {
   std::vector<TableCursor::Place> places;  // Of every kRowsPerPlace-th row.
 
   bool chooses_rows() const { return !columns.back().patterns.empty(); }
-  /// Of a line below the header. Files that were joined repeat that.
+  /// Whether the column at that place is read, or chooses rows.
+  bool uses(std::size_t index) const;
+  /// Of a line below the header. Files that were joined repeat that, and their titles.
   Role role_of(std::string_view line) const;
   /// Whether a blank line has the separators of a row.
   bool is_empty_row(std::string_view line) const;
@@ -50,6 +63,18 @@ struct TableLayout {
   /// Of cells that fit: whether any that is read holds text.
   bool reads_text(const Cells& cells) const;
   bool chooses(const Cells& cells) const;
+  /// It fits, and could be read.
+  bool is_row(std::string_view line) const;
+  /// Such as `-----`, unless it could be a row whose values are dashes or Fortran's stars.
+  bool is_rule(std::string_view line) const;
+  /// Of cells that could be a row's: whether their words make a title of them all the same.
+  bool are_words_of_a_title(const Cells& cells) const;
+  /// Sets `held`, by those of the lines that fit and have a number.
+  void note_kinds(std::span<const std::string_view> lines);
+
+  /// For columns that are taken by their places.
+  std::size_t numbers_in_a_row() const { return width - (stated.has_row_names == true ? 1 : 0); }
+  [[noreturn]] void refuse_width() const;
 
   /// The next that is chosen. `cells` is scratch.
   std::optional<std::string_view> next_row(TableCursor& cursor, Cells& cells) const;

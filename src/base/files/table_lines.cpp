@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/files/table_words.h"
+
 namespace tessel::files {
 namespace {
 
@@ -11,7 +13,6 @@ bool is_letter(char c) { return std::isalpha(static_cast<unsigned char>(c)) != 0
 char in_lower_case(char c) { return char(std::tolower(static_cast<unsigned char>(c))); }
 
 bool opens_bracket(std::string_view word) { return word.starts_with('(') || word.starts_with('['); }
-bool closes_bracket(std::string_view word) { return word.ends_with(')') || word.ends_with(']'); }
 
 /// `Depth (km)` or `Depth, km`. In `at[0]`, the brackets hold a subscript.
 std::string_view without_unit(std::string_view name) {
@@ -39,6 +40,7 @@ const TopLines::Line* TopLines::at(std::size_t index) {
     const auto text = cursor_.next_line();
     if (!text) return nullptr;
     lines_.push_back({std::string(*text), before, cursor_.place()});
+    first_indices_.emplace(lines_.back().text, lines_.size() - 1);
   }
   return &lines_[index];
 }
@@ -56,9 +58,7 @@ std::string_view uncommented(std::string_view line) {
   line.remove_prefix(line.find_first_of("#%"));
   line.remove_prefix(std::min(line.size(), line.find_first_not_of("#% ")));
   const std::size_t colon = line.find(": ");
-  const bool has_label =
-      colon != kNone && is_among(plain_name(line.substr(0, colon)),
-                                 "columns cols columnnames names fields format header variables");
+  const bool has_label = colon != kNone && introduces_names(plain_name(line.substr(0, colon)));
   return has_label ? line.substr(colon + 2) : line;
 }
 
@@ -105,48 +105,6 @@ std::vector<std::size_t> columns_called(const Cells& names, std::string_view nam
       alike.push_back(i);
   }
   return exact.empty() ? alike : exact;
-}
-
-bool is_unit(std::string_view cell) {
-  if (opens_bracket(cell))
-    return closes_bracket(cell) && !is_number(cell.substr(1, cell.size() - 2));
-  return is_among(cell.substr(0, cell.find('/')),
-                  "km m cm mm nm ft s ms sec seconds hz deg degrees rad g kg pa kpa mpa gpa "
-                  "counts utc % \u00b0");
-}
-
-bool is_prose(const Cells& words) {
-  for (std::size_t i = 0; i < words.size(); ++i) {
-    if (words[i].ends_with(':') || words[i] == "-" || words[i].ends_with('=')) return true;
-    // `dt=0.01` is a setting, but `T=5 T=10` are columns.
-    const std::size_t sign = words[i].find('=');
-    const auto has_its_key = [&](std::string_view word) {
-      return word.starts_with(words[i].substr(0, sign + 1));
-    };
-    if (sign != kNone && is_number(words[i].substr(sign + 1)) &&
-        std::ranges::count_if(words, has_its_key) == 1)
-      return true;
-    // By itself, `per` may name a period.
-    if (i > 1 && words[i - 1] == "per" &&
-        is_among(words[i], "station shot event layer trace sample second day km"))
-      return true;
-    // Among very short names, or in `bx by` and `in out`, these words are names too.
-    const bool is_inside = i > 0 && i + 1 < words.size() &&
-                           std::max(words[i - 1].size(), words[i + 1].size()) > 2 &&
-                           !is_among(words[i - 1], "bx") && !is_among(words[i + 1], "out");
-    if (is_inside && is_among(words[i], "the of and for with by in is are versus against"))
-      return true;
-  }
-  return false;
-}
-
-bool is_among(std::string_view word, std::string_view list) {
-  for (std::size_t at = 0; at < list.size();) {
-    const std::size_t end = std::min(list.find(' ', at), list.size());
-    if (std::ranges::equal(word, list.substr(at, end - at), {}, in_lower_case)) return true;
-    at = end + 1;
-  }
-  return false;
 }
 
 }  // namespace tessel::files

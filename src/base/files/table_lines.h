@@ -1,7 +1,8 @@
-// The lines of a table that are no rows, and the words in them.
+// The lines of a table that are no rows, and the names in them.
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/files/table_cursor.h"
 
@@ -23,10 +24,15 @@ class TopLines {
   const Line* at(std::size_t index);
   /// Up to kSampleRows lines from `index` on that are neither blank nor comments.
   std::vector<std::string_view> sample_from(std::size_t index);
+  /// The index of the first line with the text of one that has been read.
+  [[nodiscard]] std::size_t first_index_of(std::string_view text) const {
+    return first_indices_.at(text);
+  }
 
  private:
   TableCursor cursor_;
   std::deque<Line> lines_;
+  std::map<std::string_view, std::size_t> first_indices_;
 };
 
 /// What follows a comment's mark, and a label such as `Columns:`.
@@ -41,14 +47,5 @@ std::string plain_name(std::string_view name);
 
 /// Where `name` stands exactly, or else with the same `plain_name`.
 std::vector<std::size_t> columns_called(const Cells& names, std::string_view name);
-
-/// Such as `km/s`, or any word in brackets.
-bool is_unit(std::string_view cell);
-
-/// Whether the words are those of a sentence, as in `sorted by depth`, rather than a list of names.
-bool is_prose(const Cells& words);
-
-/// Whether `word`, in any case, is one of those that spaces separate in `list`.
-bool is_among(std::string_view word, std::string_view list);
 
 }  // namespace tessel::files

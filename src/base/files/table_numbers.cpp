@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/files/table_words.h"
+
 namespace tessel::files {
 namespace {
 
@@ -12,7 +14,8 @@ using Line = TopLines::Line;
 constexpr std::size_t kNone = std::string_view::npos;
 
 /// The first by which the line has only values.
-std::optional<char> separator_of(std::string_view line, Cells& cells) {
+std::optional<char> separator_of(std::string_view line) {
+  Cells cells;
   for (const char separator : kSeparators)
     if ((separator == ' ' || line.find(separator) != kNone) &&
         split_cells(line, separator, cells) && !cells.empty() &&
@@ -21,47 +24,56 @@ std::optional<char> separator_of(std::string_view line, Cells& cells) {
   return std::nullopt;
 }
 
-/// What people and spreadsheets put where a number is lacking.
-bool stands_for_a_number(std::string_view cell) {
-  std::string letters;
-  std::ranges::copy_if(cell, std::back_inserter(letters),
-                       [](unsigned char c) { return std::isalnum(c) != 0; });
-  return (cell.starts_with('#') && !is_comment(cell)) || cell.starts_with("Err:") ||
-         is_among(letters, "na nat nd nil null none missing nodata unknown undefined invalid");
+/// Two tabs in a row may mark an empty cell, or only line up the columns. Gives the separator by
+/// which the rows have one width.
+char meaning_of_tabs(TopLines& top, std::size_t index) {
+  const auto rows = top.sample_from(index);
+  const Cells first = cells_of(rows[0], '\t');
+  if (std::count(first.begin(), first.end() - 1, std::string_view()) == 0) return '\t';
+  const auto suits = [&](char separator) {
+    const std::size_t width = cells_of(rows[0], separator).size();
+    return std::ranges::all_of(
+        rows, [&](std::string_view row) { return cells_of(row, separator).size() == width; });
+  };
+  if (!suits(' ')) return '\t';
+  if (!suits('\t')) return ' ';
+  const Cells names = index > 0 ? cells_of(top.at(index - 1)->text, '\t') : Cells();
+  if (names.size() == first.size() && std::count(names.begin() + 1, names.end(), "") == 0)
+    return '\t';
+  throw Malformed(
+      fmt::format("line {} has a tab that may mark an empty cell or only line up columns. "
+                  "Write nan, or remove the tab",
+                  index + 1));
 }
 
-bool is_word(std::string_view cell) {
-  cell.remove_prefix(std::min(cell.find_first_not_of("([\"'*!/_"), cell.size()));
-  // From 0xc3 on, UTF-8 has letters, but for the signs and dashes at 0xe2.
-  const unsigned char first = cell.empty() ? 0 : cell[0];
-  return (std::isalpha(first) != 0 || (first >= 0xc3 && first != 0xe2)) && is_text(cell) &&
-         !stands_for_a_number(cell);
-}
-
-/// Rather than a row with bad cells.
+/// Rather than a row with bad cells: it is a sentence, or it is mostly words and has no value in
+/// the place of a row's.
 bool is_title(std::string line, const TableLayout& layout) {
-  Cells cells, words;
-  split_cells(line, layout.separator, cells);
+  const Cells cells = cells_of(line, layout.separator);
   const bool has_rows_shape =
       layout.fits(cells) && std::ranges::any_of(cells, [](std::string_view cell) {
         return is_number(cell) || stands_for_a_number(cell);
       });
+  if (has_rows_shape) return layout.are_words_of_a_title(cells);
   std::ranges::replace_if(
       line, [](char c) { return c == '"' || kSeparators.find(c) != kNone; }, ' ');
-  split_cells(line, ' ', words);
+  const Cells words = cells_of(line, ' ');
   const auto letters = std::ranges::count_if(words, is_word);
-  return letters > 0 && !is_number(words[0]) &&
-         letters >= std::ranges::count_if(words, is_number) &&
-         (!has_rows_shape || (layout.separator == ' ' && letters > 1 && is_prose(words)));
+  return letters > 0 && letters >= std::ranges::count_if(words, is_number) &&
+         (!is_number(words[0]) || is_dated_title(words));
 }
 
-/// Such as `-----`. In a table of one column it could stand for a number, and so could Fortran's
-/// stars in a table of any width.
-bool is_rule(std::string_view line, const TableLayout& layout, bool is_above_a_title) {
-  Cells cells;
-  split_cells(line, layout.separator, cells);
-  return line.find_first_not_of("-=_*~+!/ \t,;|") == kNone &&
-         (is_above_a_title || !layout.fits(cells));
+[[noreturn]] void refuse_for_lack_of_numbers(const Line& line) {
+  throw Malformed(fmt::format(
+      "expected only numbers, but line {0} is \"{1:.80}\". If it is no row, put # before it, or "
+      "add "
+      ":header=line{0} to the path. Otherwise declare a record, or name one column after a colon",
+      line.number(), line.text));
+}
+
+bool names_every_column(std::string_view line, const TableLayout& layout) {
+  const Cells names = names_in(line, layout.separator);
+  return names.size() == layout.width && !names.back().empty();
 }
 
 /// Returns the index of the first row, which is above `numbers` if it has only empty cells.
@@ -74,16 +86,18 @@ std::size_t account_for_titles(TopLines& top, std::size_t numbers, TableLayout& 
       if (!has_title && layout.is_empty_row(line.text)) first_row = index;
       continue;
     }
-    if (is_comment(line.text) || is_rule(line.text, layout, has_title)) continue;
-    if (!is_title(line.text, layout))
-      throw Malformed(
-          fmt::format("expected only numbers, but line {} is \"{:.80}\". If it is a title, put # "
-                      "before it. Otherwise declare a record, or name one column after a colon",
-                      line.number(), line.text));
+    if (is_comment(line.text)) continue;
+    // `not picked` may pass for a title once, but further down it is a row with bad cells.
+    const Cells cells = cells_of(line.text, layout.separator);
+    if (layout.is_rule(line.text) || (layout.separator != ' ' && layout.fits(cells) &&
+                                      std::set(cells.begin(), cells.end()).size() == cells.size() &&
+                                      std::ranges::all_of(cells, is_word)))
+      layout.titles.insert(line.text);
+    // Above a title, signs cannot stand for a row's numbers.
+    if (layout.is_rule(line.text) || (has_title && is_all_signs(line.text))) continue;
+    if (!is_title(line.text, layout)) refuse_for_lack_of_numbers(line);
     if (std::exchange(has_title, true)) continue;
-    const Cells names = names_in(line.text, layout.separator);
-    layout.is_width_settled =
-        names.size() == layout.width && !names.back().empty() && !is_prose(names);
+    layout.is_width_settled = names_every_column(line.text, layout);
     // Empty cells below a title only set it off. Below the columns' names they may be a row.
     if (!layout.is_width_settled) first_row = numbers;
   }
@@ -96,7 +110,7 @@ bool is_below_names(TopLines& top, std::size_t index, const TableLayout& layout)
   const std::string_view above = uncommented(top.at(index - 1)->text);
   const Cells names = names_in(above, layout.separator);
   return names.size() == layout.width && std::ranges::all_of(names, is_word) &&
-         !is_prose(names_in(above, ' '));
+         !is_sentence(names_in(above, ' '));
 }
 
 bool counts_up(const Cells& cells, double first) {
@@ -108,11 +122,54 @@ bool is_bare_integer(std::string_view cell) {
   return !cell.empty() && cell.find_first_not_of("-0123456789") == kNone;
 }
 
-[[noreturn]] void refuse_for_lack_of_numbers(const Line& line) {
-  throw Malformed(
-      fmt::format("expected only numbers, but line {} is \"{:.80}\". Declare a record, or name one "
-                  "column after a colon",
-                  line.number(), line.text));
+/// pandas and R leave the column of the rows' names or numbers without a name. R may give it no
+/// cell either, but puts those numbers in quotes.
+void expect_no_row_names(TopLines& top, std::size_t index, const TableLayout& layout) {
+  if (index == 0 || layout.width == 1 || layout.stated.has_row_names) return;
+  const Cells names = names_in(top.at(index - 1)->text, layout.separator);
+  const std::string& row = top.at(index)->text;
+  const auto named = std::ssize(names) - std::ranges::count(names, "");
+  if (named + 1 == std::int64_t(layout.width) &&
+      (names[0].empty() || (row.starts_with('"') && std::ranges::count(row, '"') == 2)))
+    throw Malformed(fmt::format(
+        "line {} has no name for the first column, which may only number the rows, as pandas and R "
+        "do. Add :row_names=skip to the path if so, and otherwise :row_names=none",
+        index));
+}
+
+void expect_no_column_numbers(TopLines& top, std::size_t index, const TableLayout& layout) {
+  const auto lines = top.sample_from(index);
+  const Cells cells = cells_of(lines[0], layout.separator);
+  if (cells.size() > 1 && cells[0].empty() && counts_up({cells.begin() + 1, cells.end()}, 0) &&
+      is_bare_integer(cells[1]))
+    throw Malformed(fmt::format(
+        "line {} seems to number the columns, as pandas does. Save the table with header=False, "
+        "index=False, or add :header=numbers,row_names=skip to the path; or :header=none if it is "
+        "a row",
+        index + 1));
+  if (lines.size() > 1 && !is_below_names(top, index, layout) &&
+      may_number_the_columns(lines, layout.separator))
+    throw Malformed(
+        fmt::format("line {} may be a row, or may number the columns, as pandas does. Add "
+                    ":header=none to the path if it is a row, and otherwise :header=numbers",
+                    index + 1));
+}
+
+/// The index of the first line, from `index` on, that has only values. Sets the separator.
+std::optional<std::size_t> first_values(TopLines& top, std::size_t index, TableLayout& layout) {
+  constexpr std::size_t kMostTitles = 1000;
+  std::vector<const Line*> titles;
+  for (; top.at(index) != nullptr && titles.size() <= kMostTitles; ++index) {
+    const Line& line = *top.at(index);
+    if (is_blank(line.text) || is_comment(line.text)) continue;
+    if (const std::optional<char> separator = separator_of(line.text)) {
+      layout.separator = *separator == '\t' ? meaning_of_tabs(top, index) : *separator;
+      return index;
+    }
+    titles.push_back(&line);
+  }
+  if (!titles.empty()) refuse_for_lack_of_numbers(*titles[0]);
+  return std::nullopt;
 }
 
 }  // namespace
@@ -141,53 +198,32 @@ bool may_number_the_columns(std::span<const std::string_view> lines, char separa
 }
 
 TableCursor::Place find_numbers(TopLines& top, TableLayout& layout) {
-  constexpr std::size_t kMostTitles = 1000;
-  Cells cells;
-  std::vector<const Line*> titles;
-  std::size_t index = 0;
-  for (; top.at(index) != nullptr; ++index) {
-    const Line& line = *top.at(index);
-    if (is_blank(line.text) || is_comment(line.text)) continue;
-    if (const std::optional<char> separator = separator_of(line.text, cells)) {
-      layout.separator = *separator;
-      break;
-    }
-    titles.push_back(&line);
-    if (titles.size() > kMostTitles) refuse_for_lack_of_numbers(*titles[0]);
-  }
-  if (top.at(index) == nullptr) {
-    if (!titles.empty()) refuse_for_lack_of_numbers(*titles[0]);
+  const TableLayout::Stated& stated = layout.stated;
+  const std::size_t begin = stated.header_index ? *stated.header_index + 1 : 0;
+  const std::optional<std::size_t> index = first_values(top, begin, layout);
+  if (!index) {
     if (top.at(0) == nullptr || top.at(0)->text != kEmptyTable)
       throw Malformed("expected a table of numbers, but found none");
-    layout.width = layout.columns.size();
+    layout.width = layout.columns.size() + (stated.has_row_names == true ? 1 : 0);
     layout.is_width_settled = true;
     return {};
   }
-
-  const Line& first = *top.at(index);
-  layout.width = cells.size();
-  if (layout.separator == '\t' &&
-      std::count(cells.begin(), cells.end() - 1, std::string_view()) > 0)
-    throw Malformed(
-        fmt::format("line {} has a tab that may mark an empty cell or only line up columns. "
-                    "Write nan, or remove the tab",
-                    first.number()));
-  const std::size_t first_row = account_for_titles(top, index, layout);
-  if (layout.stated.has_column_numbers)
-    return *layout.stated.has_column_numbers ? first.after : top.at(first_row)->before;
-  if (cells.size() > 1 && cells[0].empty() && counts_up({cells.begin() + 1, cells.end()}, 0) &&
-      is_bare_integer(cells[1]))
-    throw Malformed(
-        fmt::format("line {} seems to number the columns, as pandas does. Save the table with "
-                    "header=False, index=False; or if it is a row, add :header=none to the path",
-                    first.number()));
-  if (const auto lines = top.sample_from(index); lines.size() > 1 &&
-                                                 !is_below_names(top, index, layout) &&
-                                                 may_number_the_columns(lines, layout.separator))
-    throw Malformed(
-        fmt::format("line {} may be a row, or may number the columns, as pandas does. Add "
-                    ":header=none to the path if it is a row, and otherwise :header=numbers",
-                    first.number()));
+  layout.width = cells_of(top.at(*index)->text, layout.separator).size();
+  if (layout.numbers_in_a_row() == 0) refuse_for_lack_of_numbers(*top.at(*index));
+  if (stated.header_index) {
+    layout.is_width_settled = names_every_column(top.at(begin - 1)->text, layout);
+    expect_no_row_names(top, begin, layout);
+    return top.at(begin)->before;
+  }
+  layout.note_kinds(top.sample_from(*index));
+  const std::size_t first_row = account_for_titles(top, *index, layout);
+  if (stated.has_column_numbers == true) {
+    layout.is_width_settled = names_every_column(top.at(*index)->text, layout);
+    if (top.at(*index + 1) != nullptr) expect_no_row_names(top, *index + 1, layout);
+    return top.at(*index)->after;
+  }
+  if (!stated.has_column_numbers) expect_no_column_numbers(top, *index, layout);
+  expect_no_row_names(top, *index, layout);
   return top.at(first_row)->before;
 }
 

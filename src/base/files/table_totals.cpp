@@ -1,0 +1,90 @@
+#include "base/files/table_totals.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/files/table_words.h"
+
+namespace tessel::files {
+namespace {
+
+/// Such as MIN or STD, which may be a station.
+bool is_code(std::string_view cell) {
+  return cell.size() <= 4 &&
+         std::ranges::none_of(cell, [](unsigned char c) { return std::islower(c) != 0; });
+}
+
+/// Whether, in a column that is read, the last row is the sum of two or more numbers above it.
+bool adds_up(ByteSource& contents, const TableLayout& layout) {
+  struct Sum {
+    double above = 0, last = 0;
+    std::int64_t terms = 0;
+  };
+  std::vector<Sum> sums(layout.columns.size());
+  TableCursor cursor(contents, layout.places[0]);
+  Cells cells;
+  std::string buffer;
+  while (const auto row = layout.next_row(cursor, cells)) {
+    layout.split(*row, cursor.place().lines, cells);
+    for (std::size_t i = 0; i < sums.size(); ++i) {
+      const double value = real_in(respelled(cells[layout.columns[i].index], buffer)).value_or(0);
+      sums[i].above += std::exchange(sums[i].last, std::isnan(value) ? 0 : value);
+      sums[i].terms += sums[i].last == 0 ? 0 : 1;
+    }
+  }
+  return std::ranges::any_of(sums, [](const Sum& sum) {
+    return sum.terms > 2 && std::abs(sum.above - sum.last) < 1e-6 * std::abs(sum.last);
+  });
+}
+
+}  // namespace
+
+void Totals::see_row(std::string_view row, const Cells& cells, const Cells& first_row,
+                     std::int64_t line) {
+  last_row_.line = line;
+  last_row_.text = row;
+  bool is_leading = true;
+  for (std::size_t i = 0; i < cells.size(); is_leading = is_leading && cells[i].empty(), ++i) {
+    if (cells[i].size() < 3 || starts_as_number(cells[i])) continue;
+    const Summary summary = summary_in(cells[i]);
+    if (summary == Summary::none) continue;
+    const std::string_view first = i < first_row.size() ? first_row[i] : "";
+    const bool is_remark = std::ranges::count(cells[i], ' ') > 1 &&
+                           std::ranges::any_of(std::span(cells).first(i), is_number) &&
+                           std::ranges::none_of(std::span(cells).subspan(i), is_number);
+    const bool is_usual =
+        summary == Summary::statistic && ((summary_in(first) != Summary::none && !is_code(first)) ||
+                                          (!is_leading && is_code(cells[i])));
+    if (is_remark || is_usual) continue;
+
+    const Text label{line, std::string(cells[i])};
+    if (is_number(first) || (is_leading && i > 0 && !first_row[0].empty())) refuse(label);
+    // Further along a row, a word that comes again is one of its column's values.
+    if (++labels_ == 1 || is_leading) last_label_ = label;
+    if (summary != Summary::total) continue;
+    if (++totals_ == 1) last_label_ = label;
+    if (is_leading) leading_total_ = label;
+  }
+}
+
+void Totals::finish(ByteSource& contents, const TableLayout& layout, const Cells& first_row) const {
+  if (last_row_.line == 0) return;
+  if (last_label_.line == last_row_.line) refuse(last_label_);
+  if (leading_total_.line != 0 && totals_ == 1) refuse(leading_total_);
+  // In any language, or with no label at all, a total does not begin as the other rows do.
+  const std::string_view start = cells_of(last_row_.text, layout.separator)[0];
+  const bool is_set_off = !layout.uses(0) && !first_row[0].empty() &&
+                          (start.empty() || (is_text(start) && is_number(first_row[0])));
+  if (is_set_off && adds_up(contents, layout)) refuse(last_row_);
+}
+
+void Totals::refuse(const Text& label) {
+  throw Malformed(
+      fmt::format("line {}, \"{:.40}\", seems to sum up the others. Remove it, or add "
+                  ":totals=none to the path if it is a row",
+                  label.line, label.text));
+}
+
+}  // namespace tessel::files

@@ -1,0 +1,26 @@
+// A spreadsheet's rows of totals and means, which must not be read as data.
+#pragma once
+
+#include "base/files/table_layout.h"
+
+namespace tessel::files {
+
+/// Each member throws Malformed for a row that seems to sum up the others.
+class Totals {
+ public:
+  /// Takes each chosen row in turn.
+  void see_row(std::string_view row, const Cells& cells, const Cells& first_row, std::int64_t line);
+  void finish(ByteSource& contents, const TableLayout& layout, const Cells& first_row) const;
+
+ private:
+  struct Text {
+    std::int64_t line = 0;  // 0 for none.
+    std::string text;
+  };
+  [[noreturn]] static void refuse(const Text& label);
+
+  Text last_row_, last_label_, leading_total_;
+  std::int64_t labels_ = 0, totals_ = 0;
+};
+
+}  // namespace tessel::files

@@ -1,0 +1,35 @@
+// All the words that the reader of tables knows. Everything else goes by the places and the kinds
+// of cells. A word never chooses a column: it marks a line as no row or no header, or settles a
+// doubt.
+#pragma once
+
+#include "base/files/table_cells.h"
+
+namespace tessel::files {
+
+/// Such as `km/s`, or any word in brackets.
+bool is_unit(std::string_view cell);
+
+/// What people and spreadsheets put where a number is lacking, such as `n.a.` or `#REF!`.
+bool stands_for_a_number(std::string_view cell);
+
+/// It starts with a letter, and is neither a value nor in the place of one.
+bool is_word(std::string_view cell);
+
+/// Whether these are the words of a sentence, such as `Sorted by depth` or `depth dt=0.01`, rather
+/// than names or a row. A comment is sooner taken for one.
+bool is_sentence(const Cells& words, bool is_in_comment = false);
+
+/// Words, of which one has a capital, and a year: `Survey 2020`.
+bool is_dated_title(const Cells& words);
+
+/// Like the `Columns` of `# Columns: x y`.
+bool introduces_names(std::string_view plain_name);
+
+bool names_a_time_of_day(std::string_view plain_name);
+
+enum class Summary { none, statistic, total };
+/// Whether a cell labels its row as `Mean` or `Grand total` does.
+Summary summary_in(std::string_view cell);
+
+}  // namespace tessel::files
