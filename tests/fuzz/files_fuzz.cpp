@@ -1,5 +1,6 @@
 // Any bytes, as a file of any format that Tessel parses, give either an array or a UserError.
-// The first byte picks the format, the second the declaration. files_seeds.py makes a corpus.
+// The first three bytes pick the format, the declaration and what follows the path's colon.
+// files_seeds.py makes a corpus.
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -52,22 +53,34 @@ Type record() {
 
 void fuzz(std::span<const std::uint8_t> bytes) {
   static const char* const kEndings[] = {".npy", ".npz", ".mtx", ".sgy", ".npz",
-                                         ".nc",  ".csv", ".su",  ".gz"};
+                                         ".nc",  ".csv", ".su",  ".gz",  ".sac"};
+  static const char* const kChoices[] = {"",
+                                         "a",
+                                         "headers",
+                                         "delta",
+                                         "sx",
+                                         "x,stored",
+                                         "iline=9,xline=21",
+                                         "name=x*",
+                                         "b,row_names=skip,decimal=comma",
+                                         "empty_rows=nan,comments=none,totals=none",
+                                         "header=numbers,empty_rows=skip"};
   static const Type kTypes[] = {{Type::Kind::c128},
                                 {Type::Kind::i32},
                                 Type::small(Type::real(), 2),
                                 Type::tuple({Type::integer(), {Type::Kind::f32}}),
                                 record()};
   const std::string path = std::filesystem::temp_directory_path() /
-                           ("files-fuzz-" + std::to_string(getpid()) + kEndings[bytes[0] % 9]);
-  const std::string_view contents(reinterpret_cast<const char*>(bytes.data()) + 2,
-                                  bytes.size() - 2);
-  if (bytes[0] % 9 == 4)
+                           ("files-fuzz-" + std::to_string(getpid()) + kEndings[bytes[0] % 10]);
+  const std::string_view contents(reinterpret_cast<const char*>(bytes.data()) + 3,
+                                  bytes.size() - 3);
+  if (bytes[0] % 10 == 4)
     write_members(path, contents);
   else
     FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC).write(contents);
   try {
-    read_all_ways({path}, {"x", kTypes[bytes[1] / 4 % 5], Shape(bytes[1] % 4)});
+    read_all_ways({path, kChoices[bytes[2] % std::size(kChoices)]},
+                  {"x", kTypes[bytes[1] / 4 % 5], Shape(bytes[1] % 4)});
   } catch (const UserError&) {
   }
   unlink(path.c_str());
@@ -77,6 +90,6 @@ void fuzz(std::span<const std::uint8_t> bytes) {
 }  // namespace tessel::files
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  if (size >= 2) tessel::files::fuzz({data, size});
+  if (size >= 3) tessel::files::fuzz({data, size});
   return 0;
 }

@@ -1,6 +1,8 @@
 #!/usr/bin/python3
-"""Writes a starting corpus for files_fuzz into the directory that is its argument."""
+"""files_seeds.py DIRECTORY: writes DIRECTORY/files for files_fuzz, and DIRECTORY/decoders for files_decoders_fuzz."""
 import gzip
+import struct
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -11,7 +13,8 @@ import scipy.io
 import scipy.sparse as sp
 import segyio
 
-ENDINGS = [".npy", ".npz", ".mtx", ".sgy", ".members", ".nc", ".csv", ".su", ".gz"]
+ENDINGS = [".npy", ".npz", ".mtx", ".sgy", ".members", ".nc", ".csv", ".su", ".gz", ".sac"]
+CHOICES = {".csv": [0, 1, 7, 8, 9, 10], ".sac": [0, 2, 3], ".sgy": [0, 2, 4, 6], ".su": [0, 2, 4], ".nc": [0, 5]}  # Places in kChoices.
 
 
 def write_samples(folder):
@@ -44,11 +47,38 @@ def write_samples(folder):
             variable[:] = cube[0]
 
 
-corpus = Path(sys.argv[1])
-corpus.mkdir(exist_ok=True)
+def write_seismograms(folder):
+    for order, name in ("<", "little"), (">", "big"):
+        reals, integers = [0.01] + [-12345] * 4 + [0] + [-12345] * 64, [2020, 46, 0, 0, 0, 0, 6, -12345, -12345, 300] + [-12345] * 30
+        integers[15] = integers[35] = 1  # A time series, evenly spaced.
+        (folder / f"{name}.sac").write_bytes(struct.pack(f"{order}70f40i192s300f", *reals, *integers, b"BHZ     " * 24, *range(300)))
+    for encoding in "3", "4", "10", "11":
+        subprocess.run(["sac2mseed", "-r", "256", "-e", encoding, "-o", f"{encoding}.mseed", "little.sac"], cwd=folder, check=True, capture_output=True)
+    records = (folder / "11.mseed").read_bytes()
+    (folder / "two.mseed").write_bytes(records + records.replace(b"BHZ", b"BHN"))
+    (folder / "volume.mseed").write_bytes(b"000001V 0100018 2.408".ljust(256) + records)
+
+
+def write_matlab(folder):
+    values = np.arange(12.0).reshape(3, 4) % 3
+    for number, x in enumerate([values, values * 1j, values > 0, sp.csc_matrix(values), sp.csc_matrix(values * 1j), {"a": values}]):
+        scipy.io.savemat(folder / f"{number}.mat", {"w": [1], "x": x})
+        scipy.io.savemat(folder / f"{number}z.mat", {"x": x}, do_compression=True)
+        if not isinstance(x, dict):
+            scipy.io.savemat(folder / f"{number}v4.mat", {"w": [1], "x": x}, format="4")
+
+
+def seeds_of(ending):
+    """The corpus, and the first bytes."""
+    if ending in ENDINGS:
+        return [("files", [ENDINGS.index(ending), declaration, choice]) for declaration in range(20) for choice in CHOICES.get(ending, [0])]
+    return [("decoders", [choice]) for choice in (range(2) if ending == ".mat" else range(2, 7))]
+
+
 with tempfile.TemporaryDirectory() as folder:
-    write_samples(Path(folder))
+    for write in write_samples, write_seismograms, write_matlab:
+        write(Path(folder))
     for sample in Path(folder).iterdir():
-        for declaration in range(20):
-            choices = bytes([ENDINGS.index(sample.suffix), declaration])
-            (corpus / f"{sample.name}-{declaration}").write_bytes(choices + sample.read_bytes())
+        for corpus, choices in seeds_of(sample.suffix):
+            Path(sys.argv[1], corpus).mkdir(parents=True, exist_ok=True)
+            Path(sys.argv[1], corpus, f"{sample.name}-{bytes(choices).hex()}").write_bytes(bytes(choices) + sample.read_bytes())
