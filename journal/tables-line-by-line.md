@@ -12,9 +12,26 @@ and skipped whatever it did not know. Each guess had been added for a real file,
 | Give each line a role. Refuse where the file itself does not tell two roles apart, and name the option that does | Chosen |
 
 The rows choose the separator, whatever is wanted of them. A header must be a list of names, above the first row and of its width, and all such lines must agree. Below it every line is cut into cells,
-also in the pass that only counted them before. Five small classes in `table_audit.cpp` each watch for one doubt.
+also in the pass that only counted them before. `table_audit.cpp` has a small class for each doubt.
 
-It still knows words: units, the little words of a sentence, and labels such as Total. Mostly those take a reading away, so that a word too many in a list costs a refusal. They also tell a line of units, and a title with a number in it.
+## Fewer words
+The first version had nine lists of words, spread over four files. Three checks in a row found ordinary tables that it refused, each was mended by an exception to a list, and two of those exceptions brought a misreading back.
+Its refusals of a header had no option, so each was a bug by itself.
+
+| Option | Outcome |
+|---|---|
+| No words at all | Not possible. `# upper crust` and `# amplitude dt=0.01` have the shape of `# depth vp`, `km,s` that of a row with two bad cells, and `Total,2` that of any row |
+| Find totals by arithmetic alone | Not built. In small tables 1, 2, 3 is common, and every process would parse every number. It is used only where the last row's first cell is empty, or is text below numbers |
+| Read a run of comments both as a header and as a legend, and refuse if they differ | Not built. It refuses `vp` below `# depth vp` and `# upper crust` |
+| Decide by places and kinds of cell wherever they can. Keep the other words in one file, and give every doubt an option | Chosen |
+
+- The first rows show what each column holds: numbers, text or gaps. That one fact tells a row above the header, a row that only has a wanted name in it, a line of units, and a heading among the rows. Each had a rule of its own before.
+- A line that names the columns, and is no comment, makes titles of all above it, since below any other header it would be a bad row. So a title's words no longer matter there.
+- A legend is told by words that differ only in their digits, one above the other, or by lines that each end in a unit.
+- `by`, `in`, `is` and `per` make a sentence by the length of their neighbours. Three lists of exceptions went.
+- `:header=line3` settles every doubt about the header, so a needless one now costs an option and not an edited file.
+
+The reader is no shorter for this, and `table_words.cpp` still has units, joining words, names of a time of day, marks of a missing value, labels such as `Columns:`, and totals.
 
 ## What no reader can tell
 These are read in the usual way, without a refusal, since the ordinary case looks just the same.
@@ -23,8 +40,10 @@ These are read in the usual way, without a refusal, since the ordinary case look
 |---|---|
 | An empty line in a table of one column | No row, as in pandas. `empty_rows=nan` makes it one |
 | 0 above one column of integers | A row, though it may be the name of a Series |
-| A total without a label | A row |
-| A comment of as many words as there are columns, with the wanted name among them | The header, unless another line has that name elsewhere, or it starts with a capital and a list of as many words follows |
+| A total whose label is in another language, in a column of names | A row |
+| A matrix with R's row numbers, written with `quote=FALSE` and no name above them | Its names are a title, and the numbers its first column |
+| A comment of as many words as there are columns, with the wanted name among them | The header, unless it reads as a sentence, another line has that name elsewhere, or it starts with a capital and a list of as many words follows |
+| A header that reads as a sentence, below such a title that does not | A remark |
 
 ## What the seeded test found
 `tests/files/test_random_tables.py` writes 3,000 tables, by pandas itself and as people and R do. R was not run; its forms follow its manual. It found two mistakes in the first version:
@@ -33,6 +52,14 @@ These are read in the usual way, without a refusal, since the ordinary case look
 
 A check of the fix then found ordinary tables that it refused: a remark of two words below `# depth vp`, the edge `0,1` below `src,dst`, the header `time in out`, and a last row `max_iter`.
 Each rule was narrowed. The seeded test had missed them because its titles and labels came from short lists.
+
+So `test_hard_tables.py` draws titles, remarks and names from the same 50 words, adds legends and rules, and joins files. Its writer knows which tables it has given a second reading, and only those may be refused.
+Of the first 4,000, the new reader misread one and needlessly refused 109. Most had one of these causes:
+- `1, 2` and `1 | 2` were also cut at their spaces, so any title of two or three words was a rival of the header.
+- The titles of a joined file counted as rows that did not fit.
+- With `row_names=skip`, the title `Survey 2020` was a named row. A matrix's rows may now be named only by numbers.
+
+The one misreading is the last row of the table above, which the writer no longer makes. Of 28,000 tables, none is now misread, and one is refused although the writer saw no doubt: the legend `# g, km`, whose name is a unit too.
 
 Wrong guess: that an empty file could stand for an array without elements. It is also what a failed export leaves.
 

@@ -75,6 +75,7 @@ class Table : public BufferedSource {
       columns.push_back({.name = name, .patterns = patterns});
     layout_ = survey_table(*contents_, std::move(columns), choice, stated_);
     shape = {layout_.rows};
+    rows_left_out = layout_.rows_left_out;
   }
 
   void take_as_matrix(const std::vector<Column>& columns) {

@@ -216,9 +216,10 @@ class Audit {
         marked_rows_.see_comment(layout_, *text, line);
         if (!layout_.stated.has_comments) other_headers_.see_comment(layout_, *text, line);
       }
-      if (role == TableLayout::Role::row &&
-          see_row(cursor.whole_row(*text, layout_.separator), line) &&
-          ++layout_.rows % TableLayout::kRowsPerPlace == 0)
+      if (role != TableLayout::Role::row) continue;
+      if (!see_row(cursor.whole_row(*text, layout_.separator), line))
+        ++layout_.rows_left_out;
+      else if (++layout_.rows % TableLayout::kRowsPerPlace == 0)
         layout_.places.push_back(cursor.place());
     }
     marked_rows_.finish(layout_);

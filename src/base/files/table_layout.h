@@ -48,8 +48,8 @@ struct TableLayout {
   bool has_commas = false, has_points = false;  // As decimal marks.
   std::size_t width = 0;
   bool is_width_settled = false;  // Otherwise a last column that is always empty is none.
-  std::int64_t rows = 0;
-  std::vector<TableCursor::Place> places;  // Of every kRowsPerPlace-th row.
+  std::int64_t rows = 0, rows_left_out = 0;  // Those that are chosen, and the others.
+  std::vector<TableCursor::Place> places;    // Of every kRowsPerPlace-th row.
 
   bool chooses_rows() const { return !columns.back().patterns.empty(); }
   /// Whether the column at that place is read, or chooses rows.
