@@ -32,12 +32,8 @@ for word; do
   [[ $word == --accept-older && ${SLURM_RESTART_COUNT:-0} != 0 ]] || arguments+=("$word")
 done
 
-last_saved() {
-  local saved
-  saved=$("$tessel" status "$job" --json 2>/dev/null | grep -o '"saved":[0-9]*' | head -n 1)
-  saved=${saved#*:}
-  echo "${saved:-0}"
-}
+# Names the last save, which may lie within an iteration. Empty if there is none.
+last_saved() { "$tessel" status "$job" --json 2>/dev/null | grep -Eo '"(saved|later_saves)":[1-9][0-9]*'; }
 
 # With a GraceTime, Slurm signals only the nodes, and takes a script that then exits to have failed.
 is_preempted() { [[ $(squeue --noheader --jobs "$self" --Format PreemptTime 2>/dev/null) == *[0-9]* ]]; }
@@ -74,10 +70,10 @@ if ((status == 75)) && is_preempted; then
   scontrol requeue "$self"
 elif [[ -n ${warned:-} ]] && ((status == 75)); then
   saved=$(last_saved)
-  if ((saved > 0 && saved != saved_before)); then
+  if [[ -n $saved && $saved != "$saved_before" ]]; then
     scontrol requeue "$self"
   else
-    echo "tessel.sbatch: this allocation saved no new iteration, so another would not either." \
+    echo "tessel.sbatch: this allocation saved no new iteration, nor a part of one, so another would not either." \
       "Submit it again with a longer --time, and TESSEL_JOB=$job" >&2
   fi
 fi

@@ -38,6 +38,10 @@ std::int64_t slurm_allowance() {
 
 }  // namespace
 
+std::string control_group_in(const std::string& line) {
+  return line.substr(line.find(':', line.find(':') + 1) + 1);
+}
+
 std::int64_t memory_limit() {
   std::int64_t limit = std::int64_t{sysconf(_SC_PHYS_PAGES)} * sysconf(_SC_PAGESIZE);
   const auto obey = [&](const char* root, std::filesystem::path group, const char* file) {
@@ -50,7 +54,7 @@ std::int64_t memory_limit() {
   };
   std::ifstream groups("/proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
-    const std::string group = line.substr(line.rfind(':') + 1);
+    const std::string group = control_group_in(line);
     if (line.starts_with("0::")) obey("/sys/fs/cgroup", group, "memory.max");
     if (line.find(":memory:") != std::string::npos)
       obey("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes");

@@ -40,6 +40,23 @@ def test_an_allocation_that_saved_nothing_new_is_the_last(held):
     assert "saved no new iteration" in script.wait(75).stderr and not is_requeued(held)
 
 
+def test_an_allocation_that_saved_only_part_of_an_iteration_is_not_the_last(held):
+    held.write("var u: [0..100] int\niterate s in 0..2 { for k in 0..1_000_000 { u += 1; assert held(k) == 0 } }\nprint sum(u)")
+    for requeues in 0, 1:
+        script = allocate(held, *SIMULATED, "--save-period", 1, requeues=requeues)
+        saves = len(held.events("saved"))
+
+        def creep_until(has_happened, what):
+            wait_until(lambda: held.allow(max(held.trace(), default=0) + 1) or has_happened(), what)
+
+        creep_until(lambda before=saves: len(held.events("saved")) > before, "a save")
+        os.kill(script.pid, signal.SIGUSR1)
+        creep_until(script.process.poll, "the stop")
+        script.wait(75)
+        assert is_requeued(held)
+        (held.directory / "requeued").unlink()
+
+
 def test_a_second_warning_does_not_cut_the_save_short(held):
     script = allocate(held, *SIMULATED)
     held.run_to(120)

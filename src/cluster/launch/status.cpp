@@ -219,6 +219,10 @@ Json status_of(const fs::path& job_directory) {
   if (!is_noted || !is_current(status, ledger, live.has_value())) said["may_be_behind"] = true;
   if (status.saved == 0 && ledger.state().value_or(RunState{}).has_interim_save)
     said["partly_saved"] = true;
+  if (has_had_nodes(ledger)) {
+    const protocol::Witness last = recall_memory(node::JobDirectory(ledger.folder())).witnessed;
+    if (last.iteration == status.saved && last.interim > 0) said["later_saves"] = last.interim;
+  }
   said.update(activity_of(ledger, status));
   return said;
 }

@@ -409,6 +409,9 @@ ExitStatus run(int count, char** words) {
          ::fcntl(STDERR_FILENO, F_GETFD) < 0) {
     if (::open("/dev/null", O_RDWR) < 0) break;
   }
+  // The C library gives up at a full pipe that does not block.
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO})
+    ::fcntl(stream, F_SETFL, ::fcntl(stream, F_GETFL) & ~O_NONBLOCK);
   try {
     const ExitStatus status = parse_and_run(count, words);
     if (status == ExitStatus::done && (std::fflush(stdout) != 0 || std::ferror(stdout))) {

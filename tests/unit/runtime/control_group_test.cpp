@@ -1,0 +1,15 @@
+#include <gtest/gtest.h>
+
+#include "runtime/memory_limit.h"
+
+namespace tessel::runtime {
+namespace {
+
+TEST(ControlGroup, MayHaveColonsInItsPath) {
+  EXPECT_EQ(control_group_in("0::/"), "/");
+  EXPECT_EQ(control_group_in("0::/pod.slice:runtime:7"), "/pod.slice:runtime:7");
+  EXPECT_EQ(control_group_in("4:memory:/pod.slice:runtime:7"), "/pod.slice:runtime:7");
+}
+
+}  // namespace
+}  // namespace tessel::runtime
