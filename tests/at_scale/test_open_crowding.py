@@ -44,7 +44,6 @@ def test_full_histograms_that_members_add_up(tessel, spelling):
     demand_less(end["max_received_bytes"], 48 * 8 * 20_000)
 
 
-@pytest.mark.xfail(strict=True, raises=Crowded, reason="journal/bugs/look_up_down_columns_copies_them_whole.md")
 def test_a_look_up_that_reads_a_twentieth_of_each_column(tessel):
     total, end = end_of(tessel, """param n = 2000
         var A: [0..n, 0..n] f64

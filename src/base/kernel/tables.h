@@ -155,17 +155,10 @@ inline T look_up_at_float(Table<T> table, T otherwise, double x, int64_t count) 
   return look_up_at_bits<T, double>(table, otherwise, bit_cast<int64_t>(x), count);
 }
 
-/// Whether a tile of `sweep` can afford all of `array` that it might read: the whole of the
-/// `anywhere` dimensions, for each of its indices in the `followed` dimensions. Both are sets of
-/// bits. It only estimates the tile, which is safe since either answer gives the same values.
-template <class Sweep, class Array>
-inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, const Array& array,
-                        int64_t anywhere, int64_t always_affordable, bool is_likely_dense) {
-  constexpr int kRank = sizeof sweep / sizeof(Range);
-  constexpr double kMostWaste = 2, kGatherCost = 32, kLastIsCutLate = 8, kLargestShare = 1 << 20,
-                   kLargestDenseShare = 1 << 28;
-  double extents[kRank];
-  for (int d = 0; d < kRank; ++d) extents[d] = axis(sweep, d).count;
+template <class Region, int kRank>
+inline void estimate_tile(int64_t tiles, const Region& region, double (&extents)[kRank]) {
+  constexpr double kLastIsCutLate = 8;
+  for (int d = 0; d < kRank; ++d) extents[d] = axis(region, d).count;
   for (int64_t cut = 1; cut < tiles; cut *= 2) {
     int longest = kRank - 1;
     for (int d = 0; d < kRank - 1; ++d)
@@ -174,19 +167,39 @@ inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, con
         longest = d;
     extents[longest] /= 2;
   }
+}
+
+/// Whether a tile of `sweep` can afford all of `array` that it might read: the whole of the
+/// `anywhere` dimensions, for each of its indices in the `followed` dimensions. Both are sets of
+/// bits. It only estimates the tile, which is safe since either answer gives the same values.
+template <class Sweep, class Array>
+inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, const Array& array,
+                        int64_t anywhere, int64_t always_affordable, bool is_likely_dense) {
+  constexpr int kRank = sizeof sweep / sizeof(Range);
+  constexpr double kMostWaste = 2, kGatherCost = 32, kMostFetched = 4, kLargestShare = 1 << 20,
+                   kLargestDenseShare = 1 << 28;
+  constexpr int kArrayRank = sizeof array / sizeof(Range);
+  double extents[kRank], own[kArrayRank];
+  estimate_tile(tiles, sweep, extents);
+  estimate_tile(tiles, array, own);
+  bool is_others = false;
   double tile = 1, held = 1, all = 1;
   for (int d = 0; d < kRank; ++d) {
     tile *= extents[d];
     held *= followed >> d & 1 ? extents[d] : 1;
   }
-  for (int d = 0; d < int(sizeof array / sizeof(Range)); ++d) {
+  for (int d = 0; d < kArrayRank; ++d) {
     if (axis(array, d).count >= kLongestTable && anywhere >> d & 1) return false;
     all *= axis(array, d).count;
+    is_others |= anywhere >> d & 1 && own[d] < axis(array, d).count;
     held *= anywhere >> d & 1 ? axis(array, d).count : 1;
   }
   // That much is there already. At worst it is copied, which costs far less than a gather does.
+  // But lines that run through other tiles must be fetched, so a good part of them must be read.
   const double own_share =
-      min(all / tiles, max(kLargestShare, is_likely_dense * kGatherCost * tile));
+      min(all / tiles, is_others && followed != 0
+                           ? kMostFetched * tile
+                           : max(kLargestShare, is_likely_dense * kGatherCost * tile));
   const double affordable = max(double(always_affordable), kMostWaste * max(tile, own_share));
   if (is_likely_dense && all > 0 && all / tiles <= kLargestDenseShare) return held <= affordable;
   // A sparse array becomes dense for this, so the whole of it must be affordable too.
