@@ -9,9 +9,9 @@ from support import events_in
 PROCESSES = 32
 
 
-def answer_of_an_even_run(tessel, matrix, text):
+def answer_of_an_even_run(tessel, matrix, text, regions="region Rays = [0..?]\nregion Cells = [0..?]\n"):
     scipy.sparse.save_npz(tessel.directory / "A.npz", matrix, compressed=False)
-    program = tessel.write('region Rays = [0..?]\nregion Cells = [0..?]\n' + text)
+    program = tessel.write(regions + text)
     printed = tessel("run", program, "-n", PROCESSES, "--events", "events").stdout
     end = events_in(tessel.directory / "events", "finished")[-1]
     assert end["max_received_bytes"] < 6 * end["sent_bytes"] / PROCESSES
@@ -64,3 +64,20 @@ def test_a_histogram_for_each_column(tessel):
         [c in Cells] counts = histogram(16, 0, 1)[r in Rays](A[r, c])
         print sum[c in Cells](counts[c][8])""")
     assert total == np.count_nonzero((matrix.data >= 0.5) & (matrix.data < 0.5625))
+
+
+def test_a_matrix_that_is_read_after_its_grid_was_used(tessel):
+    random, rows = np.random.default_rng(1), np.repeat(np.arange(5000), 200)
+    matrix = matrix_of(rows, random.integers(0, np.where(random.random(rows.size) < 0.9, 15_000, 500_000)), (5000, 500_000))
+    total = answer_of_an_even_run(tessel, matrix, """var x: [Cells] f64 = 1
+        x[3] = 0
+        var A: [Rays, Cells] f64
+        let name = if min(x) == 0 then "A" else "B"
+        read A from "{name}.npz"
+        var y: [Rays] f64
+        iterate k in 0..60 {
+          [r in Rays] y += sum[c in Cells](A[r, c] * x[c])
+          x += 1
+        }
+        print sum(y)""", regions="region Rays = [0..5000]\nregion Cells = [0..500_000]\n")
+    assert total == pytest.approx(1830 * matrix.sum() - 60 * matrix[:, 3].sum())

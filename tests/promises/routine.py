@@ -93,8 +93,10 @@ class Routine(Weather):
             if not world.wait(lambda: not any(host.tessel.processes() for host in everyone), KILL_WAIT):
                 world.find("notice", f"processes were left {KILL_WAIT} s after SIGTERM")
             release = self.faults.hold_down(*everyone)
+            if world.ended_unattended():  # It has archived nothing, so with its disks gone a rerun must go back.
+                world.went_back = time.time()
             for machine in world.machines:
-                if random.random() < 0.8 and not world.ended_unattended():  # A finished job that is run again may go back.
+                if random.random() < 0.8:
                     machine.disk.erase()
             release()
             stopping.resume(world)
