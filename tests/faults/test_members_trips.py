@@ -63,8 +63,7 @@ def test_a_failure_repeats_at_most_fifty_trips_of_a_member_and_fifty_members(tes
     assert (struck.stdout, files_in(tessel.directory / "out")) == (calm.stdout, files_in(tessel.directory / "calm"))
     assert len({events_in(tessel.directory / name, "finished")[0]["iterations"] for name in ("events", "calm-events")}) == 1
     trips, members = repeated(tessel, team=2 if "on 2 tiles" in draw(seed) else 1)
-    print("repeated", trips, members - processes)
-    assert trips <= 50 and members <= 50 + processes  # Each process may have been ending one.
+    assert trips <= 50 and members <= 50
 
 
 GROWING = """
@@ -177,7 +176,6 @@ def test_it_holds_in_such_a_loop_without_arrays_too(tessel):
     assert events_in(tessel.directory / "events", "saved")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/more_than_fifty_finished_members_in_all.md")
 def test_a_failure_costs_at_most_fifty_finished_members_of_all_inner_loops_together(tessel):
     program = write(tessel, f"""
         each s in 0..3 {{

@@ -164,6 +164,8 @@ class Host {
 
   /// The last save that this worker has heard of, if the job waits for its saves.
   virtual std::optional<Point> last_saved() const { return std::nullopt; }
+  /// How many members of an `each` may have begun without being saved as finished.
+  virtual std::int64_t most_members_at_risk() const { return kMostUnsavedIterations; }
 
   /// Rank 0 reports each printed line. Numbers start at 0, and a replay repeats them.
   virtual void print(std::int64_t number, const std::string& line) = 0;

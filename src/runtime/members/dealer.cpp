@@ -43,12 +43,6 @@ void Dealer::take_out(Batch batch) {
   if (batch.end < whole.end) undealt_.insert({batch.end, whole.end});
 }
 
-std::int64_t Dealer::queued_at(int team) const {
-  std::int64_t dealt = 0;
-  for (const Batch batch : deals_[team]) dealt += batch.size();
-  return std::max<std::int64_t>(dealt - 1, 0);
-}
-
 std::int64_t Dealer::batch_size() const {
   const Batch next = *undealt_.begin();
   const double seconds = std::max(kBatchSeconds, kDealerSecondsABatch * limits_.teams);
@@ -120,9 +114,8 @@ std::optional<Dealer::Deal> Dealer::next_deal() {
 
 Dealer::Deal Dealer::give(int team, Batch batch) {
   const bool is_second = !deals_[team].empty();
-  queued_ -= queued_at(team);
   deals_[team].push_back(batch);
-  queued_ += queued_at(team);
+  in_hand_ += batch.size();
   if (!is_second && to_resume_[team].empty()) with_one_deal_.insert(team);
   return {team, batch, is_second};
 }
@@ -135,9 +128,8 @@ void Dealer::note_result(int team, const Result& result) {
   std::deque<Batch>& deals = deals_[team];
   TESSEL_CHECK(!deals.empty() && deals.front().first == result.batch.first,
                "a team has run members that it was not dealt");
-  queued_ -= queued_at(team);
   deals.front().first = result.batch.end;
-  queued_ += queued_at(team);
+  in_hand_ -= result.batch.size();
   if (result.batch.size() > 0) {
     note_finished(result.batch, result.bytes);
     if (result.has_failed)
@@ -155,9 +147,8 @@ void Dealer::note_result(int team, const Result& result) {
 
   const bool gives_back = deals.front().size() > 0;
   if (gives_back) undealt_.insert(deals.front());
-  queued_ -= queued_at(team);
+  in_hand_ -= deals.front().size();
   deals.pop_front();
-  queued_ += queued_at(team);
   with_one_deal_.erase(team);
   if (deals.empty())
     note_free(team);

@@ -56,11 +56,10 @@ class Dealer {
   std::optional<Deal> next_deal();
   void note_result(int team, const Result& result);
   void note_applied(std::int64_t members);
-  /// No more than so many may finish, besides the one that each team is running. Each save raises
-  /// it.
-  void set_most_finished(std::int64_t members) { most_finished_ = members; }
+  /// No more than so many may be finished, running or queued. Each save raises it.
+  void set_most_dealt(std::int64_t members) { most_dealt_ = members; }
 
-  bool awaits_save() const { return room() <= 0; }
+  bool awaits_save() const { return room() <= 0 && most_dealt_ < limits_.members; }
 
   /// How many members have finished, in any order. A batch that has failed does not count.
   std::int64_t finished() const { return finished_; }
@@ -77,8 +76,7 @@ class Dealer {
   void take_out(Batch batch);
   void note_finished(Batch batch, std::int64_t bytes);
   /// How many more members may be dealt before the next save.
-  std::int64_t room() const { return most_finished_ - finished_ - queued_; }
-  std::int64_t queued_at(int team) const;
+  std::int64_t room() const { return most_dealt_ - finished_ - in_hand_; }
   std::int64_t batch_size() const;
   /// From here on a batch has one member.
   std::int64_t start_of_last_members() const;
@@ -96,8 +94,8 @@ class Dealer {
   std::map<std::int64_t, Waiting> waiting_;  // By first member.
   std::int64_t applied_, finished_before_, waiting_bytes_ = 0;
   std::int64_t wanted_end_;  // None is needed after one that has failed.
-  std::int64_t finished_ = applied_, most_finished_ = INT64_MAX;
-  std::int64_t queued_ = 0;  // Dealt, behind those that are running. They may finish unannounced.
+  std::int64_t finished_ = applied_, most_dealt_ = INT64_MAX;
+  std::int64_t in_hand_ = 0;  // The members of `deals_`.
   std::int64_t largest_result_ = 0;
   double seconds_a_member_ = 0;
   Lengths* lengths_ = nullptr;

@@ -12,7 +12,6 @@
 namespace tessel::runtime::members {
 namespace {
 
-constexpr std::int64_t kMostGroups = 256;
 constexpr std::int64_t kMostBytesOfRows = 8 << 20;  // For a batch of several members.
 constexpr std::int64_t kShareOfMemoryForWaiting = 8;
 
@@ -24,7 +23,7 @@ Loop::Loop(Worker& worker, const plan::Members& step, Runner& runner, Lengths& l
       step_(step),
       body_(worker.plan.bodies[step.body]),
       terms_(std::make_shared<Terms>(std::move(terms))),
-      group_(dense::divide_up(terms_->range.count, kMostGroups)),
+      group_(terms_->group),
       wave_(dense::divide_up(std::max(1, worker.team.tiles() / terms_->teams.tiles()), group_) *
             group_),
       position_(state.position),
@@ -36,7 +35,7 @@ Loop::Loop(Worker& worker, const plan::Members& step, Runner& runner, Lengths& l
   if (resumes) under_way = move_to_teams(worker.team, terms_->teams, state.paused);
   std::optional<Dealer> dealer = make_dealer(under_way);
   if (dealer && !resumes) dealer->use_lengths(lengths);
-  post_.emplace(worker, runner, terms_, group_, std::move(dealer), state.paused, finished_);
+  post_.emplace(worker, runner, terms_, std::move(dealer), state.paused, finished_);
   post_->note_applied(position_.applied);
 }
 
@@ -97,10 +96,8 @@ std::int64_t Loop::groups_in(std::int64_t members) const {
   return members == terms_->range.count ? dense::divide_up(members, group_) : members / group_;
 }
 
-/// After the loop, only iterations count towards what may be lost. So members that have counted in
-/// groups are saved before the last of those ends.
 Loop::Stop Loop::end_group() {
-  if (group_ > 1 && leeway() == 1 && worker_.host.saves()) {
+  if (terms_->allowance.ends_with_a_save && leeway() == 1 && worker_.host.saves()) {
     if (!std::exchange(has_saved_all_, true)) return Stop::interim;
     post_->await_save();
   }

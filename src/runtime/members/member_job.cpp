@@ -7,13 +7,15 @@
 #include "front/tree/members.h"
 #include "runtime/executor.h"
 #include "runtime/members/changes.h"
-#include "runtime/members/save_watch.h"
 #include "runtime/snapshot.h"
 
 namespace tessel::runtime::members {
 namespace {
 
 using namespace std::chrono_literals;
+
+/// A save is asked for when half of what may be lost is unsaved, so work can go on beside it.
+constexpr std::int64_t kSaveInterval = job::kMostUnsavedIterations / 2;
 
 /// A batch that the dealer has made too large ends after this much.
 constexpr auto kLongestBatch = 50ms;

@@ -99,6 +99,7 @@ class MemberJob final : job::Host {
                     const std::function<void()>& progress) override;
   bool is_save_overdue() const override;
   std::optional<job::Point> last_saved() const override;
+  std::int64_t most_members_at_risk() const override { return terms_->allowance.for_inner_loops; }
   void running(std::int64_t /*iteration*/) override {}
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>& progress) override;

@@ -20,7 +20,7 @@ SaveWatch::Work saved_at_start(const Worker& worker, const std::vector<Paused>& 
 
 }  // namespace
 
-Post::Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms, std::int64_t group,
+Post::Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms,
            std::optional<Dealer> dealer, const std::vector<Paused>& paused, std::int64_t finished)
     : worker_(worker),
       endpoint_(worker.team.endpoint()),
@@ -31,7 +31,7 @@ Post::Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms, s
       leader_(teams_.is_left_over(endpoint_.rank())
                   ? Rank(-1)
                   : teams_.leader_of(teams_.team_of(endpoint_.rank()))),
-      group_(group),
+      group_(terms_->group),
       saves_(saved_at_start(worker, paused, finished)),
       dealer_(std::move(dealer)),
       finished_when_asked_(saves_.saved().finished) {
@@ -39,9 +39,8 @@ Post::Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms, s
   if (dealer_) {
     announced_before_ = dealer_->finished_before();
     announced_ = dealer_->finished();
-    if (worker.host.saves())
-      dealer_->set_most_finished(saves_.saved().finished + job::kMostUnsavedIterations);
   }
+  limit_dealer();
   for (const Paused& one : paused) paused_[one.member] = one;
   endpoint_.share_core(&runner.is_computing());
   endpoint_.begin_errand(*this);
@@ -128,8 +127,13 @@ bool Post::look_for_save() {
   if (!saves_.note_saved(saved)) return is_answered;
   endpoint_.sleep_lightly(saves_.awaits_save());
   runner_.note_saved(saves_.saved().under_way);
-  if (dealer_) dealer_->set_most_finished(saves_.saved().finished + job::kMostUnsavedIterations);
+  limit_dealer();
   return true;
+}
+
+void Post::limit_dealer() {
+  if (dealer_ && worker_.host.saves())
+    dealer_->set_most_dealt(saves_.saved().finished + terms_->allowance.at_risk);
 }
 
 std::size_t Post::send(Rank to, const Message& message) {
@@ -302,7 +306,8 @@ bool Post::should_ask_for_save() const {
   if (!dealer_ || has_asked_ || announced_ == terms_->range.count) return false;
   const std::int64_t unsaved =
       dealer_->finished() - std::max(finished_when_asked_, saves_.saved().finished);
-  const bool are_many = group_ > 1 && worker_.host.saves() && unsaved >= kSaveInterval;
+  const bool are_many =
+      group_ > 1 && worker_.host.saves() && unsaved >= terms_->allowance.save_interval;
   return is_save_wanted_ || are_many || (unsaved > 0 && dealer_->awaits_save()) ||
          worker_.host.is_save_overdue();
 }

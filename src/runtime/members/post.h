@@ -31,7 +31,7 @@ class Post final : transport::Errand {
  public:
   /// Collective. Only rank 0 has a `dealer`. The `paused` members go on here, and so many
   /// others have `finished`.
-  Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms, std::int64_t group,
+  Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms,
        std::optional<Dealer> dealer, const std::vector<Paused>& paused, std::int64_t finished);
   Post(const Post&) = delete;
   ~Post();
@@ -126,6 +126,7 @@ class Post final : transport::Errand {
   bool answer_questions();
   /// Lets members go further if more is saved. Returns whether anything has changed.
   bool look_for_save();
+  void limit_dealer();
   bool should_ask_for_save() const;
   void deal();
 

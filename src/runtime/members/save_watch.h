@@ -7,9 +7,6 @@
 
 namespace tessel::runtime::members {
 
-/// A save is asked for when half of what may be lost is unsaved, so work can go on beside it.
-inline constexpr std::int64_t kSaveInterval = job::kMostUnsavedIterations / 2;
-
 /// How much of a loop's work is saved, as one worker knows it. It owns no socket or clock.
 class SaveWatch {
  public:

@@ -58,8 +58,14 @@ dense::Box Terms::rows_of(const Array& array, Batch batch) const {
 }
 
 Terms gather_terms(Worker& worker, const plan::Members& step, Teams teams, Copies& copies) {
-  const plan::Boundary& boundary = worker.plan.bodies[step.body].boundary;
+  constexpr std::int64_t kMostGroups = 256;
+  const plan::Plan& body = worker.plan.bodies[step.body];
+  const plan::Boundary& boundary = body.boundary;
   Terms terms{worker.frame.region(step.range, 1).ranges[0], teams};
+  terms.group = dense::divide_up(terms.range.count, kMostGroups);
+  terms.allowance =
+      share_out(worker.host.most_members_at_risk(),
+                {terms.range.count, teams.count(), terms.group, !body.bodies.empty()});
   for (std::size_t i = 0; i < step.values.size(); ++i) {
     const auto& [slot, type, combine] = boundary.values[i];
     const std::byte* const value = worker.frame.at(step.values[i]);

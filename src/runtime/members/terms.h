@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "runtime/members/allowance.h"
 #include "runtime/members/teams.h"
 #include "runtime/members/values.h"
 
@@ -44,6 +45,8 @@ struct Terms {
 
   kernel::Range range{};
   Teams teams;
+  std::int64_t group = 1;  // In members; see README.md.
+  Allowance allowance;
   std::vector<Bytes> values;  // As in plan::Boundary. A total's is its identity.
   std::vector<Array> arrays;
 };

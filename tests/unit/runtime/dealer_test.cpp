@@ -59,7 +59,7 @@ std::vector<double> tenfold(int members, double shortest) {
 
 TEST(Dealer, WaitsForASaveOnceEnoughMembersHaveFinished) {
   Dealer dealer({.members = 100, .teams = 2, .window_bytes = 100});
-  dealer.set_most_finished(5);
+  dealer.set_most_dealt(6);
   ASSERT_TRUE(dealer.next_deal());  // The first member does not end.
   const auto run_the_others = [&] {
     while (const auto deal = dealer.next_deal())
@@ -67,8 +67,22 @@ TEST(Dealer, WaitsForASaveOnceEnoughMembersHaveFinished) {
     return dealer.finished();
   };
   EXPECT_EQ(run_the_others(), 5);
-  dealer.set_most_finished(8);
+  dealer.set_most_dealt(9);
   EXPECT_EQ(run_the_others(), 8);
+}
+
+TEST(Allowance, NestedLoopsRiskFiftyMembersInAllOrOneForEachWorker) {
+  for (std::int64_t teams = 1; teams <= 120; ++teams) {
+    for (const std::int64_t team_size : {1, 2, 7, 60}) {
+      const Allowance outer = share_out(50, {1000, teams, 1, true});
+      const Allowance inner = share_out(outer.for_inner_loops, {200, team_size});
+      const std::int64_t when_finished = 1 + (inner.ends_with_a_save ? 0 : inner.at_risk);
+      EXPECT_LE(outer.at_risk * std::max(inner.at_risk, when_finished),
+                std::max<std::int64_t>(50, teams * team_size));
+      EXPECT_GE(outer.at_risk, teams);
+      EXPECT_GE(inner.at_risk, team_size);
+    }
+  }
 }
 
 TEST(Dealer, LongMembersGoOneAtATime) {
