@@ -12,6 +12,20 @@
 namespace tessel::checkpoint {
 namespace {
 
+constexpr char kNoRoom[] = "did-not-fit";
+
+/// The job's log and outputs may need the room. The mark is for writers that come later.
+[[noreturn]] void give_room_back(const OwnFolder& folder) {
+  const auto remove_copies = [&] {
+    for (const std::string& name : folder.names())
+      if (name != kNoRoom) folder.remove(name);
+  };
+  remove_copies();
+  open_to_write(folder.path(kNoRoom));
+  remove_copies();
+  throw WorldError("cannot write " + folder.path() + ": No space left on device, or in the quota");
+}
+
 void write_compactly(CopyReader& from, Manifest manifest, const FileDescriptor& to,
                      const std::function<void()>& after_each_part) {
   std::vector<std::byte> buffer(kMaxPartBytes);
@@ -87,8 +101,18 @@ void Archive::add(const CheckpointId& checkpoint, const std::filesystem::path& f
 
   const OwnFolder folder = make_folder(directory_of(checkpoint));
   const std::string name = file.filename(), draft = name + "." + unique_suffix();
-  write_compactly(*reader, *manifest, open_to_write(folder.path(draft)), after_each_part);
-  folder.rename(draft, name);
+  try {
+    errno = 0;
+    const FileDescriptor to = open_to_write(folder.path(draft));
+    if (folder.has(kNoRoom)) throw WorldError(kNoRoom);
+    write_compactly(*reader, *manifest, to, after_each_part);
+    folder.rename(draft, name);
+  } catch (const WorldError&) {
+    const bool lacks_room = errno == ENOSPC || errno == EDQUOT || folder.has(kNoRoom);
+    folder.remove(draft);
+    if (lacks_room && !std::ranges::count(whole(), checkpoint)) give_room_back(folder);
+    throw;
+  }
   folder.sync();
 }
 

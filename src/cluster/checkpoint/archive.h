@@ -24,6 +24,7 @@ class Archive {
 
   /// Adds the tiles of `checkpoint` that are in the copy at `file`, checking each part. Whoever
   /// adds tile 0 first removes all checkpoints but the latest and `proven`. Throws a WorldError.
+  /// If they do not fit, the other machines' tiles of `checkpoint` are removed too.
   void add(const CheckpointId& checkpoint, const std::filesystem::path& file,
            const std::function<void()>& after_each_part, const CheckpointId& proven = {}) const;
 
