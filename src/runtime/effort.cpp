@@ -68,13 +68,13 @@ void move_spectra_back(Worker& worker, const plan::Iteration& step) {
 }
 
 bool OverdueWatch::is_save_overdue(Worker& worker) {
-  constexpr auto kLeastWait = std::chrono::milliseconds(20);
+  constexpr auto kWait = std::chrono::milliseconds(20);
   constexpr std::int64_t kMostTrips = 256;  // In case they become much longer.
   if (--trips_left_ > 0) return false;
 
   const auto now = std::chrono::steady_clock::now();
-  const bool are_quick = now - std::exchange(last_conference_, now) < kLeastWait;
-  std::int64_t trips = are_quick ? std::min(2 * trips_, kMostTrips) : 1;
+  const auto past = now - std::exchange(last_conference_, now) + std::chrono::nanoseconds(1);
+  auto trips = std::clamp<std::int64_t>(trips_ * kWait / past, 1, std::min(2 * trips_, kMostTrips));
   if (worker.team.rank() != 0 || worker.host.is_save_overdue()) trips = 0;
   trips_left_ = collectives::max_of_all(worker.team, trips);
   trips_ = std::max<std::int64_t>(trips_left_, 1);

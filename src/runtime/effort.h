@@ -22,8 +22,9 @@ bool split_long_iteration(Worker& worker, const plan::Iteration& step);
 /// Comes before any save inside a trip, since a snapshot has only the registry's layouts.
 void move_spectra_back(Worker& worker, const plan::Iteration& step);
 
-/// Nobody can price an extern function. So in a program that has one, the workers confer after some
-/// trips of each inner loop, and make an interim save if rank 0's host says that one is overdue.
+/// Nobody can price an extern function, or a loop whose trips the data decide. So the workers also
+/// confer after some trips of each inner loop, and make an interim save if rank 0's host says that
+/// one is overdue.
 class OverdueWatch {
  public:
   /// Collective, and the same on all workers.

@@ -147,8 +147,7 @@ def test_the_period_of_saves_holds_in_a_loop_of_slow_extern_calls(tessel, slow_p
 
 @pytest.mark.parametrize("slow_pass, options", [
     (0, SAVED), (1, SAVED), (1, ["--job", "job"]),
-    pytest.param(0, ["--job", "job"], marks=pytest.mark.xfail(strict=True, reason="journal/bugs/no_restart_point_in_the_first_iteration.md")),
-], ids=["first", "second", "one machine", "first on one machine"])
+], ids=["first", "second", "one machine"])
 def test_a_stop_keeps_such_a_loops_trips(tessel, slow_pass, options):
     hold, command = tessel.write("", "hold"), ["run", write(tessel, SLOW_EXTERN.replace("PASS", str(slow_pass))), "-n", 2, *options]
     job = tessel.start(*command)
@@ -169,7 +168,6 @@ def test_a_stop_says_so_if_the_archive_lacks_a_save_within_the_first_iteration(t
     job.wait(status=75)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_loops_offer_no_save.md")
 def test_it_holds_in_such_a_loop_without_arrays_too(tessel):
     program = write(tessel, "var count = 0\nfor k in 0..100 { count += 1 + nap(50000) }\nprint count")
     tessel("run", program, "-n", 2, "--save-period", 1, *SAVED)

@@ -109,6 +109,11 @@ class Host {
   /// that may go back further can then reject this checkpoint.
   virtual void lacks(const std::string& /*path*/) {}
   virtual bool may_go_back() const { return false; }
+  /// On one machine: a file with the values of a published write that was not kept for reading
+  /// back. The restored state or a snapshot since `rests_on_it`, if the write came before that.
+  virtual std::string find_published(const Output& write, bool /*rests_on_it*/) {
+    return write.file.path;
+  }
 
   /// Rank 0 reports each write once its file is whole, and on resuming all that the checkpoint
   /// lists. On one machine it is published before this returns, if it is due.

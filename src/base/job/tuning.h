@@ -17,23 +17,41 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "base/job/point.h"
 
 namespace tessel::job {
 
 /// The first end of a loop's trip, outside any `each`, by which the job has completed so many
 /// iterations and printed so many lines. The job's start counts as such an end.
 struct Place {
-  std::int64_t iterations = 0, lines = 0;
+  static constexpr std::int64_t kMayBeEarly = 1;
 
+  std::int64_t iterations = 0, lines = 0;
+  /// A job that was saved inside a trip and then failed might never come to that trip's end. So its
+  /// change is made early, at this interim point of the iteration before. Until the change is
+  /// placed, this is `kMayBeEarly` or 0.
+  std::int64_t early = 0;
+
+  Point early_point() const { return {iterations - 1, early}; }
+  /// Where a change falls that may be no earlier than this, if the job goes on from `saved`.
+  Place from(Point saved) const {
+    const bool is_early = early != 0 && iterations <= saved.iteration;
+    return {std::max(iterations, saved.next_end()), lines, is_early ? saved.interim : 0};
+  }
   bool is_reached_at(const Place& now) const {
     return iterations <= now.iterations && lines <= now.lines;
   }
-  /// The first place at which both are reached.
+  /// The first place at which both are reached. It is as `early` as this one.
   Place after(const Place& other) const {
-    return {std::max(iterations, other.iterations), std::max(lines, other.lines)};
+    return {std::max(iterations, other.iterations), std::max(lines, other.lines), early};
   }
   bool operator==(const Place&) const = default;
-  TESSEL_FIELDS(iterations, lines)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    Point both(iterations, early);
+    archive(both, lines);
+    if (both != Point(iterations, early)) *this = {both.iteration, lines, both.interim};
+  }
 };
 
 struct Change {
@@ -54,16 +72,6 @@ inline std::size_t count_alike(std::span<const Change> some, std::span<const Cha
            one.values == other.values;
   };
   return std::ranges::mismatch(some, others, are_alike).in1 - some.begin();
-}
-
-/// Whether a checkpoint of that iteration, which holds the changes `made`, is of the history that
-/// the job's `changes` describe. It is not if the job made a change before then which it lacks.
-/// Changes that only the checkpoint has do not count against it: the job's list may be an old copy.
-inline bool is_of_history(std::span<const Change> made, std::int64_t iteration,
-                          std::span<const Change> changes) {
-  const std::size_t alike = count_alike(made, changes);
-  if (alike == changes.size() || !changes[alike].applied) return true;
-  return alike == made.size() && iteration <= changes[alike].applied;
 }
 
 /// The last lines of a job that has ended, which a change takes back: those after its last

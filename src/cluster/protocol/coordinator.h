@@ -286,7 +286,7 @@ class Coordinator {
 
   // tuning.cpp
   void take_changes(const job::Changes& clients);
-  job::Changes place_changes(job::Changes inherited, std::int64_t origin) const;
+  job::Changes place_changes(job::Changes inherited, job::Point origin) const;
   bool has_change_to_place() const;
 
   // swapping.cpp

@@ -155,8 +155,7 @@ void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {
       highest_promised_ = std::max(highest_promised_, choice->least_number - 1);
       return prepare();
     }
-    job::Changes changes =
-        place_changes(choice->changes, choice->record.checkpoint.point().next_end());
+    job::Changes changes = place_changes(choice->changes, choice->record.checkpoint.point());
     choice->record.awaits_client |= changes != choice->changes;
     choice->changes = std::move(changes);
     if (!choice->record.awaits_client || client_agrees) return lead(std::move(*choice));

@@ -43,7 +43,7 @@ void Coordinator::take_changes(const job::Changes& clients) {
   if (leading()) prepare_anew();
 }
 
-job::Changes Coordinator::place_changes(job::Changes inherited, std::int64_t origin) const {
+job::Changes Coordinator::place_changes(job::Changes inherited, job::Point origin) const {
   if (clients_.empty()) return inherited;
   job::Changes changes = std::move(inherited);
   const auto [own, asked] = std::ranges::mismatch(changes, asked_changes_, agrees);
@@ -52,8 +52,7 @@ job::Changes Coordinator::place_changes(job::Changes inherited, std::int64_t ori
   const job::Place frontier = clients_.frontier();
   for (job::Change& change : changes) {
     if (std::exchange(change.is_placed, true)) continue;
-    change.place = {std::max({change.place.iterations, frontier.iterations, origin}),
-                    std::max(change.place.lines, frontier.lines)};
+    change.place = change.place.after(frontier).from(origin);
   }
   return changes;
 }

@@ -246,7 +246,10 @@ struct Iteration {
   Marks marks = Marks::counted_trip;
   std::optional<VariableId> is_last;
   std::vector<ArrayId> live, changing;
-  bool is_barred = false;  // By `bar_splits`.
+  /// By `bar_splits`, in a program that has tunables: before the next counted trip ends, it may use
+  /// one, or it may end.
+  bool precedes_a_tunable = false, precedes_the_end = false;
+  Block retuning;  // Of an offer, until then: what must follow a change to the tunables here.
 
   // The rest is only for its plan::Epilogue, so no analysis looks at it.
   ScopeId scope;
@@ -262,7 +265,8 @@ struct Repeat {
   bool is_users = false;      // And not the library's or lowering's.
   /// What `offer_saves` will end the body with. Until then it stands in no pass's way.
   std::optional<Iteration> offer;
-  bool is_rotated = false;  // It starts with what ended the trip before.
+  bool may_be_long = false;  // So no reduction may be under way around it.
+  bool is_rotated = false;   // It starts with what ended the trip before.
 };
 struct Scope {
   Label label;

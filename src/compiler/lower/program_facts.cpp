@@ -122,6 +122,11 @@ bool ProgramFacts::holds_iterate(const tree::Stmt& stmt) const {
   });
 }
 
+bool ProgramFacts::runs_users_code(const tree::Stmt& stmt) const {
+  return any_reached(
+      stmt, [&](const tree::Stmt& inner) { return !program_.sources[inner.span.file].library; });
+}
+
 bool ProgramFacts::has_parallel_work(const tree::Stmt& stmt) const {
   return any_reached(stmt, [](const tree::Stmt& inner) {
     return reads_array(inner) ||

@@ -27,6 +27,7 @@ class ProgramFacts {
   /// These look into the functions that the statement calls.
   std::set<tree::ArrayId> arrays_stored_by(const tree::Stmt& stmt) const;
   bool holds_iterate(const tree::Stmt& stmt) const;
+  bool runs_users_code(const tree::Stmt& stmt) const;
   bool has_parallel_work(const tree::Stmt& stmt) const;
 
  private:

@@ -209,7 +209,8 @@ void StatementLowering::lower(const tree::Stmt& stmt) {
   // What the library does is charged to the user's line that called it.
   const Span outer = builder_.span;
   if (current_ == &main_ || !source_.sources[stmt.span.file].library) builder_.span = stmt.span;
-  if (!std::holds_alternative<tree::Declare>(stmt.node) && is_scalar_code(stmt)) {
+  if (!std::holds_alternative<tree::Declare>(stmt.node) && is_scalar_code(stmt) &&
+      !holds_long_loop(stmt)) {
     Scalar scalar{stmt};
     rename(scalar.code);
     builder_.emit(std::move(scalar));
@@ -371,6 +372,7 @@ std::optional<Iteration::Marks> StatementLowering::marks_of(const tree::Stmt& st
 
 void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loop) {
   if (loop.members) return lower_each(loop);
+  if (is_scalar_code(stmt)) return lower_scalar_loop(stmt, loop);
   if (!marks_of(stmt, loop) && count_written_out(loop)) return write_out(loop);
   lower_trips(stmt, loop, loop.counter ? range_of(stmt, loop) : Expr());
 }
@@ -408,7 +410,7 @@ void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& lo
     if (labels.marks)
       emit_iteration(*labels.marks, is_last);
     else
-      offer = Iteration{.marks = Iteration::Marks::other_trip, .scope = current_scope()};
+      offer = offer_of_a_save();
   };
 
   const CountedLoop outer_counted = counted_loop_;
@@ -419,9 +421,9 @@ void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& lo
   ++builder_.loop_depth;
   scope(labels.after, [&] {
     Block body = builder_.collect(trip);
-    builder_.emit(Repeat{std::move(body), counted,
-                         loop.counter ? std::optional(range) : std::nullopt,
-                         !source_.sources[stmt.span.file].library, offer});
+    builder_.emit(
+        Repeat{std::move(body), counted, loop.counter ? std::optional(range) : std::nullopt,
+               !source_.sources[stmt.span.file].library, offer, facts_.runs_users_code(stmt)});
   });
   current_->loops.pop_back();
   --builder_.loop_depth;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "compiler/ir/effects.h"
 #include "compiler/lower/components.h"
 #include "compiler/lower/meshes.h"
 #include "compiler/lower/program_facts.h"
@@ -91,12 +92,19 @@ class StatementLowering {
   std::optional<std::int64_t> count_written_out(const tree::Loop& loop);
   void write_out(const tree::Loop& loop);
 
+  // scalar_loops.cpp
+  Effects effects_of_scalar_code(tree::Stmt code);
+  /// One that calls an extern function, or whose trips are not evidently few.
+  bool holds_long_loop(const tree::Stmt& scalar_code);
+  void lower_scalar_loop(const tree::Stmt& stmt, const tree::Loop& source);
+
   // scopes.cpp
   void note_variable(VariableId source, VariableId variable);
   void note_array(tree::ArrayId source);
   /// What `build` declares is out of scope afterwards.
   void in_own_scope(const std::function<void()>& build);
   ScopeId current_scope();
+  Iteration offer_of_a_save();
   void emit_iteration(Iteration::Marks marks, std::optional<VariableId> is_last = {});
 
   // tunables.cpp

@@ -15,12 +15,12 @@ namespace {
 
 using namespace ir;
 
-bool has_users_loop(const Statement& statement) {
-  if (const auto* loop = statement.as<Repeat>(); loop && loop->is_users) return true;
+bool has_long_loop(const Statement& statement) {
+  if (const auto* loop = statement.as<Repeat>(); loop && loop->may_be_long) return true;
   if (const auto* branch = statement.as<If>(); branch && branch->asks != If::Asks::the_program)
     return false;
   return std::ranges::any_of(blocks_of(statement), [](const Block* block) {
-    return std::ranges::any_of(*block, has_users_loop);
+    return std::ranges::any_of(*block, has_long_loop);
   });
 }
 
@@ -31,7 +31,7 @@ class Scheduler {
     for (Statement& statement : block)
       nodes_.push_back({effects_.of(statement), std::move(statement)});
     // It may be long, and could not be saved in while a reduction was under way.
-    for (Node& node : nodes_) node.effects.barrier |= has_users_loop(node.statement);
+    for (Node& node : nodes_) node.effects.barrier |= has_long_loop(node.statement);
     for (std::size_t i = 0; i < nodes_.size(); ++i)
       for (std::size_t j = i; j-- > 0;) {
         if (conflict(nodes_[j].effects, nodes_[i].effects)) nodes_[i].needs.push_back(j);

@@ -134,7 +134,14 @@ void InputFiles::report() {
 void InputFiles::adopt(const job::Input& input) {
   if (const job::Input* earlier = job::contradiction(inputs_, input); earlier && host_.saves())
     throw files::Changed(*earlier);
-  if (inputs_.emplace(input.name(), input).second && team_.rank() == 0) host_.read_input(input);
+  const bool is_reported = reported_early_.erase({input.name(), input.hash}) > 0;
+  if (inputs_.emplace(input.name(), input).second && team_.rank() == 0 && !is_reported)
+    host_.read_input(input);
+}
+
+void InputFiles::report_early(const job::Input& input) {
+  if (!inputs_.contains(input.name()) && reported_early_.emplace(input.name(), input.hash).second)
+    host_.read_input(input);
 }
 
 /// A member sees only its own machine's copy, so the copies meet here for the first time.

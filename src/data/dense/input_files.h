@@ -53,6 +53,10 @@ class InputFiles {
   /// The same, for one that a member of an `each` has read on the worker `reader`.
   void adopt_from(Rank reader, const job::Input& input);
 
+  /// Tells the host of a member's input before that member's turn, since a snapshot may already
+  /// rest on it. Any one worker may call this.
+  void report_early(const job::Input& input);
+
   const job::Inputs& all() const { return inputs_; }
 
  private:
@@ -86,7 +90,8 @@ class InputFiles {
   files::WritersWatch writers_;
   Libraries libraries_;
   job::Inputs inputs_;
-  std::map<std::string, Check> checks_;  // By name.
+  std::set<std::pair<std::string, std::uint64_t>> reported_early_;  // Names and hashes.
+  std::map<std::string, Check> checks_;                             // By name.
   std::set<std::string> opened_;  // The paths that rank 0 has found to lead where they should.
   std::optional<job::Input> open_;
   std::string open_path_;

@@ -150,7 +150,7 @@ void Loop::apply(Contribution contribution) {
           if (is_first) worker_.host.print(number, printed.line);
           worker_.host.passed_line(number);
         },
-        [&](Opened& opened) { refuse_other_members_file(opened); },
+        [&](Opened& opened) { refuse_other_members_file(opened, writes_before); },
         [&](Searched& searched) { refuse_other_members_file(searched, writes_before); },
         [&](job::Input& input) {
           worker_.inputs.adopt_from(Rank(contribution.report.leader), input);
@@ -179,15 +179,13 @@ void Loop::apply_to_values(const Report& report) {
 }
 
 /// Whether the member found such a file depends on when it ran, so this is an error either way.
-void Loop::refuse_other_members_file(const Opened& opened) {
+void Loop::refuse_other_members_file(const Opened& opened, std::int64_t writes_before) {
+  const bool is_first = worker_.team.rank() == 0;
+  if (is_first) note_opened(worker_, opened);
   if (position_.earlier_writes < 0) return;
-  const auto was_written = [&] {
-    if (worker_.team.rank() != 0) return false;
-    if (worker_.member_files)
-      return worker_.member_files->has_written(opened.location, position_.earlier_writes);
-    return worker_.written.last_write_to(opened.location) > position_.earlier_writes;
-  };
-  if (collectives::max_of_all(worker_.team, was_written()) == 0) return;
+  const bool was_written =
+      is_first && has_changed(worker_, opened, position_.earlier_writes, writes_before);
+  if (collectives::max_of_all(worker_.team, was_written) == 0) return;
   throw Trapped(tree::in_member(tree::reads_other_members_file(to_string(opened.location)),
                                 body_.boundary.index_name,
                                 kernel::range_index(terms_->range, opened.member)));

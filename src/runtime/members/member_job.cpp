@@ -322,7 +322,11 @@ void MemberJob::end_iteration(std::int64_t iteration,
 
 void MemberJob::save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,
                              const std::function<void()>& /*progress*/) {
-  pause(point, snapshot(), setting_.saves ? Urgency::wants_save : Urgency::can_wait);
+  const job::Snapshot state = snapshot();
+  if (setting_.saves && engine_->worker.loops.is_at_interim())
+    return pause(point, state, Urgency::wants_save);
+  pauses_.set_bytes(bytes_of_state(state));
+  if (pauses_.has_room_for_a_copy()) pause(point, state, Urgency::can_wait);
 }
 
 bool MemberJob::is_save_overdue() const { return setting_.takes_snapshots && pauses_.is_overdue(); }
@@ -336,8 +340,7 @@ void MemberJob::pause(job::Point point, const job::Snapshot& state, Urgency urge
   pauses_.set_bytes(bytes_of_state(state));
   last_copy_ = std::make_shared<const TileStates>(copy_state(state));
   Paused paused{contribution_.report.batch.end, point, last_copy_, urgency == Urgency::wants_save};
-  if (!setting_.saves)
-    for (const auto& [name, input] : digest_.inputs) paused.inputs.push_back(input);
+  paused.inputs = std::exchange(digest_.since_last_copy, {});
   if (contribution_.report.batch.size() > 0) hand_over(/*ends_task=*/false);
   pauses_.note_pause(paused);
   handlers_.on_paused(std::move(paused));
@@ -348,8 +351,9 @@ void MemberJob::digest_events() {
     const Event& event = events_[digest_.events];
     if (const auto* write = std::get_if<Wrote>(&event))
       digest_.written_bytes += write->values.bytes.size();
-    if (const auto* input = std::get_if<job::Input>(&event))
-      digest_.inputs.emplace(input->name(), *input);
+    if (const auto* input = std::get_if<job::Input>(&event);
+        input && digest_.inputs.emplace(input->name(), *input).second)
+      digest_.since_last_copy.push_back(*input);
   }
 }
 

@@ -126,10 +126,11 @@ class MemberJob final : job::Host {
   struct Digest {
     std::size_t events = 0, written_bytes = 0;
     job::Inputs inputs;
+    std::vector<job::Input> since_last_copy;
   };
   Digest digest_;
   PauseTimer pauses_{team_, std::chrono::seconds(setting_.job.first_period_s),
-                     setting_.saves ? std::nullopt : std::optional(setting_.workers_on_machine)};
+                     setting_.workers_on_machine, setting_.saves};
   std::shared_ptr<const TileStates> last_copy_;  // Of the member that is running.
   std::int64_t limit_ = 0;  // The member may pass this iteration only if more has been saved.
 };

@@ -35,6 +35,16 @@ bool PauseTimer::is_due(std::int64_t iteration) {
   return next_conference_ == iteration;
 }
 
+bool PauseTimer::fits() const {
+  return bytes_ <= std::max(most_copied_, kMostKeptBytes) ||
+         has_memory_to_spare(std::int64_t(bytes_), workers_on_machine_);
+}
+
+bool PauseTimer::has_room_for_a_copy() {
+  last_time_ = Clock::now();
+  return collectives::max_of_all(team_, !fits()) == 0;
+}
+
 std::int64_t PauseTimer::iterations_to_wait(std::int64_t iteration) {
   const Clock::time_point now = Clock::now();
   std::erase_if(copies_, [](const auto& copy) { return copy.expired(); });
@@ -45,9 +55,7 @@ std::int64_t PauseTimer::iterations_to_wait(std::int64_t iteration) {
       kShortestPeriod +
       std::min<Clock::duration>(kPeriodPerByte * std::int64_t(bytes_), save_period_ / 2) - past;
   if (left <= 0s || has_low_thresholds()) {
-    const bool fits = !workers_on_machine_ || bytes_ <= std::max(most_copied_, kMostKeptBytes) ||
-                      has_memory_to_spare(std::int64_t(bytes_), *workers_on_machine_);
-    if (fits) return 0;
+    if (saves_ || fits()) return 0;
     last_time_ = now;
     return 1;
   }

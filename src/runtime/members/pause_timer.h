@@ -10,10 +10,13 @@ namespace tessel::runtime::members {
 /// due by their count. Such copies keep the saves of slow members fresh.
 class PauseTimer {
  public:
-  /// With `workers_on_machine`, a state is copied only if they all have the memory to spare.
-  PauseTimer(collectives::Team& team, std::chrono::seconds save_period,
-             std::optional<int> workers_on_machine)
-      : team_(team), save_period_(save_period), workers_on_machine_(workers_on_machine) {}
+  /// Unless the job `saves`, a state is copied only if there is memory to spare.
+  PauseTimer(collectives::Team& team, std::chrono::seconds save_period, int workers_on_machine,
+             bool saves)
+      : team_(team),
+        save_period_(save_period),
+        workers_on_machine_(workers_on_machine),
+        saves_(saves) {}
 
   void begin_member();
   /// Collective, and the same on all the team's workers. They confer only now and then.
@@ -22,16 +25,20 @@ class PauseTimer {
   bool is_overdue() const { return Clock::now() - last_time_ > save_period_ / 2; }
   /// This worker's share of the state, which is copied less often if it is large.
   void set_bytes(std::size_t bytes) { bytes_ = bytes; }
+  /// Collective. If not, none is overdue for a while.
+  bool has_room_for_a_copy();
   void note_pause(const Paused& paused);
 
  private:
   using Clock = std::chrono::steady_clock;
 
+  bool fits() const;
   std::int64_t iterations_to_wait(std::int64_t iteration);
 
   collectives::Team& team_;
   Clock::duration save_period_;
-  std::optional<int> workers_on_machine_;
+  int workers_on_machine_;
+  bool saves_;
   std::size_t most_copied_ = 0;  // The process has had room for so many bytes.
   Clock::time_point last_time_;  // Of a pause, or else of the member's start.
   std::int64_t last_iteration_ = 0, next_conference_ = 0;

@@ -27,7 +27,7 @@ struct Paused {
   job::Point point;
   std::shared_ptr<const TileStates> state;
   bool wants_save = false;         // Otherwise it waits for a save that is made anyway.
-  std::vector<job::Input> inputs;  // That it has read. Only a restart point needs them.
+  std::vector<job::Input> inputs;  // That it has read since its last copy.
   std::uint64_t serial = new_serial();
 };
 

@@ -1,7 +1,5 @@
 #include "runtime/members/post.h"
 
-#include "base/files/fingerprint.h"
-
 namespace tessel::runtime::members {
 namespace {
 
@@ -77,7 +75,7 @@ Parcels Post::await_parcels(const Report& report) {
   if (report.leader == leader_) {
     endpoint_.wait_until([&] { return handed_over_.contains(first); });
     handed_over_.erase(first);
-    paused_.erase(first);
+    if (!report.has_failed()) paused_.erase(first);  // Or else a mended job goes on from it.
     unannounced_.erase(first);
   }
   const TileRun own = worker_.team.own_tiles();
@@ -252,6 +250,7 @@ void Post::on(Rank from, ParcelsSent sent) {
 }
 
 void Post::on(Paused paused) {
+  for (const job::Input& input : paused.inputs) worker_.inputs.report_early(input);
   const Reached reached{paused.member, paused.point, leader_};
   const bool is_leader = endpoint_.rank() == leader_, wants_save = paused.wants_save;
   if (teams_.size() == 1) {
@@ -340,21 +339,8 @@ void Post::on(Rank from, Question question) { questions_.emplace_back(from, std:
 
 bool Post::answer_questions() {
   if (questions_.empty() || is_writing_) return false;
-  for (const auto& [from, question] : std::exchange(questions_, {})) {
-    Answer answer;
-    try {
-      if (question.search)
-        answer.found = worker_.folder.search(*question.search);
-      else
-        answer.file = choose_file(worker_, {"", {{question.path}}, question.subject});
-      worker_.written.end_read();
-    } catch (const files::Changed&) {
-      throw;
-    } catch (const UserError& error) {
-      answer.error = error.what();
-    }
-    send(from, std::move(answer));
-  }
+  for (const auto& [from, question] : std::exchange(questions_, {}))
+    send(from, answer_member(worker_, question));
   return true;
 }
 

@@ -85,7 +85,7 @@ struct Common {
 
 }  // namespace
 
-void add_loop(job::Snapshot& snapshot, const Worker& worker, const Loop& loop) {
+void add_loop(job::Snapshot& snapshot, Worker& worker, const Loop& loop) {
   const auto pieces_of = [&](int tile) -> auto& {
     return snapshot.images[tile - worker.team.own_tiles().begin].pieces;
   };
@@ -98,10 +98,8 @@ void add_loop(job::Snapshot& snapshot, const Worker& worker, const Loop& loop) {
     if (worker.team.rank() == 0) {
       const auto report = std::make_shared<std::string>(encoding::encode(contribution.report));
       pieces_of(0).push_back(piece_of(kReport, first, run, {bytes_of(*report)}, report));
-      // A restart point must list every input that it rests on. A checkpoint's are checked in turn.
       for (const Event& event : contribution.report.events)
-        if (const auto* input = std::get_if<job::Input>(&event); input && !worker.host.saves())
-          worker.host.read_input(*input);
+        if (const auto* input = std::get_if<job::Input>(&event)) worker.inputs.report_early(*input);
     }
     for (const auto& [tile, parcel] : contribution.parcels) {
       Runs runs{bytes_of(parcel.changes)};
@@ -109,11 +107,7 @@ void add_loop(job::Snapshot& snapshot, const Worker& worker, const Loop& loop) {
       pieces_of(tile).push_back(piece_of(kParcel, first, run, std::move(runs)));
     }
   }
-  for (const auto& [member, paused] : loop.paused()) {
-    add_paused(snapshot.images.front(), paused);
-    if (!worker.host.saves())
-      for (const job::Input& input : paused.inputs) worker.host.read_input(input);
-  }
+  for (const auto& [member, paused] : loop.paused()) add_paused(snapshot.images.front(), paused);
 }
 
 Loop::State restore_loop(Worker& worker, std::span<const job::SavedImage> images) {

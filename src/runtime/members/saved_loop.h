@@ -9,7 +9,7 @@
 
 namespace tessel::runtime::members {
 
-void add_loop(job::Snapshot& snapshot, const Worker& worker, const Loop& loop);
+void add_loop(job::Snapshot& snapshot, Worker& worker, const Loop& loop);
 
 /// Collective.
 Loop::State restore_loop(Worker& worker, std::span<const job::SavedImage> images);

@@ -54,6 +54,7 @@ std::optional<checkpoint::CheckpointId> RestartBoard::end_iteration(int worker,
 }
 
 bool RestartBoard::is_overdue(int worker) const {
+  if (!lines_[0].was_consulted) lines_[0].was_consulted = true;
   return !has_obeyed(worker) &&
          std::chrono::steady_clock::now() - lines_[0].given.load() > std::chrono::seconds(1);
 }

@@ -24,6 +24,8 @@ class RestartBoard {
 
   /// The last iteration that any worker has ended, or 0.
   std::int64_t furthest() const;
+  /// Whether a worker has come to any place at which it could obey an order.
+  bool is_heeded() const { return furthest() > 0 || lines_[0].was_consulted; }
   bool have_all_ended(std::int64_t iteration) const;
   /// Names the one after the furthest. The last order must have been carried out.
   checkpoint::CheckpointId order(checkpoint::Epoch epoch) const;
@@ -42,7 +44,8 @@ class RestartBoard {
     std::atomic<std::int64_t> iteration;
     /// When the order was given; for a worker, the last that it has obeyed.
     std::atomic<std::chrono::steady_clock::time_point> given;
-    checkpoint::CheckpointId point;  // The order has only the epoch.
+    checkpoint::CheckpointId point;   // The order has only the epoch.
+    std::atomic<bool> was_consulted;  // The order, by `is_overdue`.
   };
   static constexpr std::int64_t kComing = -1;
 
