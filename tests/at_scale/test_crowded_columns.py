@@ -67,8 +67,8 @@ def test_a_histogram_for_each_column(tessel):
 
 
 def test_a_matrix_that_is_read_after_its_grid_was_used(tessel):
-    random, rows = np.random.default_rng(1), np.repeat(np.arange(5000), 200)
-    matrix = matrix_of(rows, random.integers(0, np.where(random.random(rows.size) < 0.9, 15_000, 500_000)), (5000, 500_000))
+    random, rows = np.random.default_rng(1), np.repeat(np.arange(20_000), 100)
+    matrix = matrix_of(rows, random.integers(0, np.where(random.random(rows.size) < 0.9, 30_000, 2_000_000)), (20_000, 2_000_000))
     total = answer_of_an_even_run(tessel, matrix, """var x: [Cells] f64 = 1
         x[3] = 0
         var A: [Rays, Cells] f64
@@ -79,5 +79,15 @@ def test_a_matrix_that_is_read_after_its_grid_was_used(tessel):
           [r in Rays] y += sum[c in Cells](A[r, c] * x[c])
           x += 1
         }
-        print sum(y)""", regions="region Rays = [0..5000]\nregion Cells = [0..500_000]\n")
+        print sum(y)""", regions="region Rays = [0..20_000]\nregion Cells = [0..2_000_000]\n")
     assert total == pytest.approx(1830 * matrix.sum() - 60 * matrix[:, 3].sum())
+
+
+def test_sums_by_keys_that_crowd(tessel):
+    program = tessel.write("""region R = [0..1_000_000]
+        var y: [R] int
+        iterate k in 0..5 { [i in R] y[int(random(k, i) * 15_000)] += i }
+        print sum(y)""")
+    assert int(tessel("run", program, "-n", PROCESSES, "--events", "events").stdout) == 5 * sum(range(1_000_000))
+    end = events_in(tessel.directory / "events", "finished")[-1]
+    assert end["max_received_bytes"] < end["sent_bytes"] / 3  # Its owner hears from 7 of the 31 others.

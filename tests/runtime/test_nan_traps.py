@@ -56,3 +56,32 @@ def test_only_the_nonzeros_of_a_vast_matrix_are_visited(tessel, reduction):
     head = "param n = 10^7\nregion R = [0..n]\nvar A: sparse [R, R] f64\n[i in 0..50] A[i, i + 1] = 2\nprint "
     assert tessel("run", tessel.write(head + reduction.format("sqrt(j - i)")), "-n2", "--trap-nan").stdout == "100\n"
     assert "computes a NaN" in tessel("run", tessel.write(head + reduction.format("sqrt(i - j)")), "-n2", "--trap-nan", status=1).stderr
+
+
+@both_ways
+@pytest.mark.parametrize("statement", ["each s in 0..2 { a += gaps }", "let middle = median(gaps); print middle"])
+def test_totals_and_the_library_pass_a_gap_on(tessel, way, statement):
+    assert "computes a NaN" in tessel("run", tessel.write(HEAD + statement), "--trap-nan", way, status=1).stderr
+
+
+@both_ways
+def test_a_row_from_c_is_looked_at(tessel, way):
+    source = tessel.write("long row(long r, long* p, double* v, long room) { if (room) { *p = r; *v = 0. / (r - 2); } return 1; }", "row.c")
+    tessel.start_other("cc", "-shared", "-fPIC", source, "-o", "row.so").wait()
+    program = tessel.write(HEAD + 'extern fn row(r: int) -> [R] f64 from "./row.so"\nvar A: [R, R] f64\n[r in R] A[r, R] = row(r)\noutput A')
+    assert "computes a NaN at index (2, 2)" in tessel("run", program, "--trap-nan", way, status=1).stderr
+
+
+@pytest.mark.parametrize("formula, total", [("if i == j then 2 * w[i] else if abs(i - j) == 1 then -w[i] else 0", "2"),
+                                            ("if i == j then A + w[i] else A", "2000000")])
+def test_a_vast_band_is_tested_at_its_nonzeros(tessel, formula, total):
+    program = tessel.write(f"""param has_gap = false
+        region R = [0..1_000_000]
+        var A: [R, R] f64
+        [i in R] A[i, 7 * i % size(R)] = 1
+        var w: [R] f64 = 1
+        if has_gap {{ w[0] = nan }}
+        [i in R, j in R] A = {formula}
+        print int(sum(A))""")
+    assert tessel("run", program, "--trap-nan", "-n2").stdout == total + "\n"
+    assert "NaN at index (0, 0)" in tessel("run", program, "--trap-nan", "-n2", "--set", "has_gap=true", status=1).stderr

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/rounding.h"
 #include "base/scramble.h"
 #include "base/thresholds.h"
 #include "comm/collectives/forwarding.h"
@@ -63,6 +62,10 @@ Inflow estimate_inflow(Team& team, const std::vector<Leaves>& leaves, std::int64
 
 }  // namespace
 
+bool is_a_crowd(std::int64_t bytes, std::int64_t of_all, int workers) {
+  return bytes >= kLeastBytes && double(bytes) * workers > kMostOverMean * double(of_all);
+}
+
 Deputies::Deputies(Team& team, const std::vector<Leaves>& leaves, std::size_t element_bytes) {
   if (team.size() < kLeastWorkers) return;
   const auto bytes = std::int64_t(element_bytes);
@@ -74,8 +77,8 @@ Deputies::Deputies(Team& team, const std::vector<Leaves>& leaves, std::size_t el
   const Inflow inflow = estimate_inflow(team, leaves, bytes);
   const int worthwhile_leaves = threshold(2 * int(std::bit_width(unsigned(team.size() - 1))), 0);
   std::vector<Rank> crowded;
-  if (inflow.all >= kLeastBytes && inflow.all >= worthwhile_leaves * inflow.once_for_each_root &&
-      double(inflow.all) * team.size() > kMostOverMean * double(total))
+  if (is_a_crowd(inflow.all, total, team.size()) &&
+      inflow.all >= worthwhile_leaves * inflow.once_for_each_root)
     crowded.push_back(team.rank());
   crowded = collectives::concatenate(team, crowded);
   if (crowded.empty() || std::ssize(crowded) == team.size()) return;

@@ -8,6 +8,9 @@
 
 namespace tessel::scatter {
 
+/// Whether so many `bytes`, of those that all the workers receive, are too many for one.
+bool is_a_crowd(std::int64_t bytes, std::int64_t of_all, int workers);
+
 /// A worker is crowded if many others have leaves for the same roots of its, so that it would get
 /// several times the mean. Its roots are then dealt out among other workers, its deputies. A deputy
 /// fetches a root once for all, and combines its leaves into the nodes of the fixed tree that lie

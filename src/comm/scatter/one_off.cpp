@@ -11,6 +11,7 @@
 #include "comm/collectives/setup.h"
 #include "comm/collectives/tree.h"
 #include "comm/scatter/combination.h"
+#include "comm/scatter/deputies.h"
 #include "comm/transport/message_reader.h"
 
 namespace tessel::scatter {
@@ -89,12 +90,29 @@ ReduceOnce::ReduceOnce(collectives::Team& team, std::vector<Combiner> combiners,
     format_.element_bytes.push_back(combiner.element_bytes);
 }
 
-void ReduceOnce::run(std::vector<Piece>& pieces) {
+bool ReduceOnce::is_crowded(std::span<const Piece> pieces) const {
+  struct Load {
+    Rank owner;
+    std::int64_t bytes = 0;
+  };
+  std::map<Rank, std::int64_t> by_owner;
+  for (const Piece& piece : pieces) by_owner[format_.rank_of(piece)] += format_.bytes_of(piece);
+  std::vector<Load> loads;
+  for (const auto& [owner, bytes] : by_owner)
+    if (owner != team_.rank()) loads.push_back({owner, bytes});
+  std::int64_t inflow = 0;
+  for (const Load& load : deliver_each(team_, loads, [](const Load& one) { return one.owner; }))
+    inflow += load.bytes;
+  const std::int64_t most = collectives::max_of_all(team_, inflow);
+  return is_a_crowd(most, collectives::sum_of_all(team_, inflow), team_.size());
+}
+
+void ReduceOnce::run(std::vector<Piece>& pieces, bool are_crowded) {
   const transport::Tag tag = team_.endpoint().new_tag();
   // One root's elements all meet in one worker, who may not hear from a whole machine if they are
   // large.
   std::optional<collectives::Routes> narrow;
-  if (std::ranges::max(format_.element_bytes) >= kHeavyElementBytes)
+  if (are_crowded || std::ranges::max(format_.element_bytes) >= kHeavyElementBytes)
     narrow = collectives::Routes::narrow(team_.size(), team_.rank());
   for (const collectives::RouteStage& stage : (narrow ? *narrow : team_.routes()).stages()) {
     combine_nodes(stage.subgroups[stage.own], pieces);

@@ -51,8 +51,11 @@ class ReduceOnce {
   ReduceOnce(collectives::Team& team, std::vector<Combiner> combiners,
              std::vector<Merger> mergers = {});
 
-  /// Replaces `pieces` with those that this worker owns, which last as long as this object.
-  void run(std::vector<Piece>& pieces);
+  /// Whether one worker owns several times its share of all workers' pieces.
+  bool is_crowded(std::span<const Piece> pieces) const;
+  /// Replaces `pieces` with those that this worker owns, which last as long as this object. If they
+  /// are crowded, they take more stages, so that more of them are combined on the way.
+  void run(std::vector<Piece>& pieces, bool are_crowded = false);
   /// The same. But for the price of a round it asks whether each worker has only a few owners to
   /// serve, and if so sends straight to those.
   void run_nearly_local(std::vector<Piece>& pieces);

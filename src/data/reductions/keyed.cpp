@@ -1,6 +1,7 @@
 #include "data/reductions/keyed.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/copying.h"
 #include "base/thresholds.h"
@@ -32,9 +33,13 @@ std::unique_ptr<StateTable> make_table(StateTable::Kind kind) {
   return kind == StateTable::Kind::direct ? make_direct_table() : make_sorted_table();
 }
 
+bool is_large(const Bins& bins, const Operation& operation, int workers) {
+  return double(bins.keys()) * operation.state_bytes() >= kAskFromBytes * workers;
+}
+
 /// If a few workers owned all the keys, everyone would serve few owners, and flood them.
 bool is_large_and_spread(const Bins& bins, const Operation& operation, int workers) {
-  if (double(bins.keys()) * operation.state_bytes() < kAskFromBytes * workers) return false;
+  if (!is_large(bins, operation, workers)) return false;
   constexpr int kProbes = 64;
   const dense::Layout& layout = bins.layout();
   for (int probe = 0; probe < kProbes; ++probe) {
@@ -100,7 +105,7 @@ void KeyedReduction::deliver(collectives::Team& team, std::span<const Delivery> 
   std::vector<Piece> pieces, complete;
   std::vector<scatter::Combiner> combiners;
   std::vector<scatter::ReduceOnce::Merger> mergers;
-  bool travels = false,
+  bool travels = false, may_crowd = false,
        is_nearly_local = collectives::has_several_stages(team.endpoint().placement());
   for (const auto [keyed, target] : deliveries) {
     keyed->cut(static_cast<int>(combiners.size()), arena, keyed->replicated_ ? complete : pieces);
@@ -110,6 +115,7 @@ void KeyedReduction::deliver(collectives::Team& team, std::span<const Delivery> 
                                        : operation.combiner());
     if (keyed->replicated_) continue;
     travels = true;
+    may_crowd |= team.size() >= threshold(16, 2) && is_large(*keyed->bins_, operation, team.size());
     is_nearly_local &=
         keyed->by_dimensions_ && is_large_and_spread(*keyed->bins_, operation, team.size());
   }
@@ -117,10 +123,14 @@ void KeyedReduction::deliver(collectives::Team& team, std::span<const Delivery> 
   scatter::ReduceOnce reduce(team, std::move(combiners), std::move(mergers));
   if (travels) {
     team.count_round();
-    if (is_nearly_local)
+    // Asking takes messages, so it is done ever more rarely. The answer changes no bit.
+    KeyedReduction& first = *deliveries.front().reduction;
+    if (may_crowd && std::has_single_bit(++first.large_deliveries_))
+      first.is_crowded_ = reduce.is_crowded(pieces);
+    if (is_nearly_local && !first.is_crowded_)
       reduce.run_nearly_local(pieces);
     else
-      reduce.run(pieces);
+      reduce.run(pieces, first.is_crowded_);
   }
   pieces.insert(pieces.end(), complete.begin(), complete.end());
   scatter::sort_pieces(pieces);

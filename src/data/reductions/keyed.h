@@ -71,6 +71,8 @@ class KeyedReduction {
   bool replicated_ = false, by_dimensions_ = false;
   std::vector<std::unique_ptr<StateTable>> tables_;
   std::vector<char> scratch_;
+  std::uint64_t large_deliveries_ = 0;
+  bool is_crowded_ = false;
 };
 
 }  // namespace tessel::reductions

@@ -70,9 +70,8 @@ class Trapper {
                               std::back_inserter(loop->prelude));
         }
         context_.out->push_back(statement);
-        if (const auto* transform = std::get_if<tree::Fourier>(&statement.node);
-            is_users && transform)
-          trap(*transform, statement.span);
+        if (is_users)
+          std::visit([&](const auto& node) { trap_after(node, statement.span); }, statement.node);
       }
     });
   }
@@ -109,18 +108,12 @@ class Trapper {
 
   /// `test`, for the indices of a reduction that are looked at.
   Test among_elements(const tree::Reduce& use, Test test) {
-    constexpr double kVast = 0x1p36;
     const Expr* const element =
         test && !use.inputs.empty() ? read_of_matrix(use.inputs[0]) : nullptr;
     if (!element) return test;
     if (skips_zeros_) return both(compare(Op::not_equal, *element, zero_of(element->type)), *test);
     const Region region = region_of(context_, ArrayView{tree::ArrayId(element->id)});
-    Expr size = real(1);
-    for (int d = 0; d < std::ssize(element->operands); ++d)
-      size = {.op = Op::multiply,
-              .type = real(1).type,
-              .operands = {size, convert(context_, volume(axis(region.box, d)), real(1).type)}};
-    is_vast_ = either(is_vast_, compare(Op::less, real(kVast), size));
+    is_vast_ = either(is_vast_, is_vast(region.box, std::ssize(element->operands)));
     return test;
   }
 
@@ -250,7 +243,14 @@ class Trapper {
       test = either(test, in_contribution(store.value, store.array));
     else
       test = either(test, computes_nan(store.value));
-    fail_where(store.domain, test, span, element);
+    const Test is_vast = test ? fills_a_vast_matrix(store, span) : std::nullopt;
+    if (!is_vast) return fail_where(store.domain, test, span, element);
+    emit(
+        context_,
+        tree::If{*is_vast,
+                 collect(context_, [&] { fail_where(store.domain, loses_nan(store.value), span); }),
+                 collect(context_, [&] { fail_where(store.domain, test, span); })},
+        span);
   }
 
   /// In what a member brings to the array `total`.
@@ -258,17 +258,71 @@ class Trapper {
     const auto is_total = [&](const Expr& part) {
       return part.op == Op::element && part.id == total.value;
     };
-    if (!tree::find_expr(value, is_total)) return computes_nan(value);
+    if (!tree::find_expr(value, is_total))
+      return either(loses_nan(value),
+                    has_floats(value.type) ? Test(holds_nan(value)) : std::nullopt);
     Test test;
     for (const Expr& operand : value.operands) test = either(test, in_contribution(operand, total));
     return test;
   }
 
-  void trap(const tree::Fourier& transform, Span span) {
+  // Some results can be tested only once they are there.
+  void trap_after(const auto& /*node*/, Span /*span*/) {}
+  void trap_after(const tree::Fourier& transform, Span span) { trap_in(transform.array, span); }
+  void trap_after(const tree::Assemble& rows, Span span) { trap_in(rows.array, span); }
+
+  void trap_after(const tree::Call& call, Span span) {
+    const tree::Program& program = context_.program;
+    if (!call.result || !program.sources[program.functions[call.function].span.file].library)
+      return;
+    const Expr result = read_variables(context_, {*call.result}).front();
+    if (result.type.is_float())
+      emit_assertion(context_, negation(holds_nan(result)), {{"this computes a NaN"}}, span);
+  }
+
+  void trap_after(const tree::Parallel& store, Span span) {
+    const Test is_vast = fills_a_vast_matrix(store, span);
+    const Test test = is_vast ? gives_nan(store.value) : std::nullopt;
+    if (!test) return;
+    const Expr stored{.op = Op::element,
+                      .type = store.value.type,
+                      .operands = store.subscripts,
+                      .id = store.array.value};
+    const Expr is_nan =
+        both(compare(Op::not_equal, stored, zero_of(stored.type)), holds_nan(stored));
+    emit(context_,
+         tree::If{*is_vast,
+                  collect(context_, [&] { fail_where(store.domain, both(is_nan, *test), span); })},
+         span);
+  }
+
+  /// No test can visit all of such a matrix, and only the store knows where its nonzeros will be.
+  Test fills_a_vast_matrix(const tree::Parallel& store, Span span) {
+    const auto is_index = [](const Expr& subscript, tree::VariableId index) {
+      return subscript.op == Op::variable && subscript.id == index.value;
+    };
+    if (store.subscripts.size() < 2 || !store.domain.mask.empty() ||
+        !store.value.type.is_number() || totals_.contains({store.array, span}) ||
+        !std::ranges::equal(store.subscripts, store.domain.indices, is_index))
+      return std::nullopt;
+    return is_vast(store.domain.region, std::ssize(store.subscripts));
+  }
+
+  Expr is_vast(const Expr& box, std::ptrdiff_t rank) {
+    constexpr double kVast = 0x1p36;
+    Expr size = real(1);
+    for (int d = 0; d < rank; ++d)
+      size = {.op = Op::multiply,
+              .type = real(1).type,
+              .operands = {size, convert(context_, volume(axis(box, d)), real(1).type)}};
+    return compare(Op::less, real(kVast), size);
+  }
+
+  void trap_in(tree::ArrayId array, Span span) {
     Domain domain;
-    close_domain(context_, domain, region_of(context_, ArrayView{transform.array}), span);
-    fail_where(to_tree(domain), holds_nan(element_at(context_, transform.array, domain, span)),
-               span);
+    close_domain(context_, domain, region_of(context_, ArrayView{array}), span);
+    const Expr element = element_at(context_, array, domain, span);
+    if (has_floats(element.type)) fail_where(to_tree(domain), holds_nan(element), span);
   }
 
   /// Names the `element`, or without one the first index at which `test` holds.
