@@ -76,11 +76,11 @@ def test_a_matrix_that_is_read_after_its_grid_was_used(tessel):
         read A from "{name}.npz"
         var y: [Rays] f64
         iterate k in 0..60 {
-          [r in Rays] y += sum[c in Cells](A[r, c] * x[c])
-          x += 1
+          y += 1
+          [c in Cells] x += sum[r in Rays](A[r, c] * y[r])
         }
-        print sum(y)""", regions="region Rays = [0..20_000]\nregion Cells = [0..2_000_000]\n")
-    assert total == pytest.approx(1830 * matrix.sum() - 60 * matrix[:, 3].sum())
+        print sum(x)""", regions="region Rays = [0..20_000]\nregion Cells = [0..2_000_000]\n")
+    assert total == pytest.approx(1830 * matrix.sum() + 1_999_999)
 
 
 def test_sums_by_keys_that_crowd(tessel):
