@@ -11,3 +11,5 @@
 **Cost.** Such a function must name its total with `let`.
 
 **Test.** `tests/language/test_records.py`.
+
+**Since then** [one rule](../names-and-fields-once.md#an-index-of-one-field) has replaced this fix.

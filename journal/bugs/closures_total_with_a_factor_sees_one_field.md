@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `tests/language/test_records.py`.
+
+**Since then** [one rule](../names-and-fields-once.md#an-index-of-one-field) has replaced this fix.

@@ -11,3 +11,5 @@
 **Test.** `tests/language/test_records.py`: `smoother_in_a_closure`, `element_of_one_field`.
 
 **Found by** a check of the fix of `generic_smoother_mixes_a_records_fields`.
+
+**Since then** [one rule](../names-and-fields-once.md#an-index-of-one-field) has replaced this fix.

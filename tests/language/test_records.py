@@ -48,6 +48,14 @@ MEANINGS = {
     "total_in_a_closure": (generic("fn plus(k: int) = k + sum(x); [i in R] y = plus(i)"), "[303 304]"),
     "total_with_a_factor": (generic("fn plus(k: int) { let p = 1; return k + sum(x * p) }; [i in R] y = plus(i)"), "[303 304]"),
     "total_with_a_parameter": (generic("fn plus(k, p: int) = k + sum(x * p); [i in R] y = plus(i, 1)"), "[303 304]"),
+    "one_field_and_all": (generic("fn more(k: int) = x[k] + sum(x); [i in R] y = more(i)"), "[403 503]"),
+    "total_beside_an_index": ("fn plus<R>(x: [R] f64, k: int) = k + sum(x)\n" + generic("[i in R] y = plus(x, i)"), "[303 304]"),
+    "total_beside_an_element": (generic("fn plus(v: T) = v + sum(x); [R] y = plus(x)"), "[403 503]"),
+    "loop_over_one_field": (
+        generic("fn at(j: int) = x[j]; fn up_to(k: int) { var s = 0.0; for j in R { if j <= k { s += at(j) } }; return s }; [i in R] y = up_to(i)"),
+        "[100 300]",
+    ),
+    "number_beside_an_array": ("record N { a: [X] f64, b: f64 }\nprint (ramp, 5) * N(ramp, 2)", "{a = [1 4], b = 10}"),
     "shape_in_a_closure": (generic("fn next(k: int) = x[(k + 1) % shape(x)]; [i in R] y = next(i)"), "[200 100]"),
     "sum_up_to_a_captured_index": (
         "fn call(f: fn) = f()\n" + generic("[i in R] y = call(fn() = sum[j in R where j <= i](x[j]))"),
@@ -114,7 +122,8 @@ REFUSALS = {
     "profile_without_a_name": ("var a: [0..n] f64\nlet (p, q) = (ramp, a)" + ADD, "give it subscripts"),
     "default_for_each_field": ("fn f(a: f64, b: f64 = negate(ramp)) = a + b\nprint f(m)", "give that argument"),
     "element_of_one_field": (generic("fn below(v: T) = count(x < v); [R] y = below(x)"), "pass the index too"),
-    "one_field_and_all": (generic("fn share(k: int) = x[k] / sum(x); [i in R] y = share(i)"), "of all the fields first"),
+    "total_with_a_var": (generic("fn plus(k: int) { var p = 1; p += k; return sum[j in R](x[j] * p) }; [i in R] y = plus(i)"), "may hold its index"),
+    "size_in_a_closure": (generic("fn share(k: int) = k / size(x); [i in R] y = share(i)"), "size(region_of(x))"),
     "sparse_inout": ("fn f(inout w: sparse [X] f64) { w *= inf }\nf(ramp)", "exactly its type"),
 }
 

@@ -33,9 +33,9 @@ Entity as_one_array(Context& context, const Group& group, Span span) {
 
 /// Whether `check` finds no mistake if each group in doubt is one array. It leaves no trace.
 bool suits_arrays_of_tuples(Context& context, const std::function<void()>& check) {
-  FieldPass no_fields;
+  FormulaType no_fields;
   const Temporarily joins(context.joins_tuples, true);
-  const Temporarily pass(context.names.pass, &no_fields);
+  const Temporarily typing(context.names.typing, &no_fields);
   return would_pass(context, check);
 }
 
@@ -46,7 +46,7 @@ bool takes_tuples_whole(const Context& context, const Syntax& written, const Ent
     return goes_by_field && slice->type.kind == Type::Kind::small;
   if (written.kind == Kind::call)
     return goes_by_field || is_reduction_use(context, written) ||
-           is_builtin(context, written.operands[0].text);
+           is_builtin(context, written.operands[0]);
   return goes_by_field && (written.kind == Kind::bracket || written.kind == Kind::fill ||
                            written.kind == Kind::tuple || written.kind == Kind::scan ||
                            written.kind == Kind::exclusive_scan || written.op == Operator::equal ||
@@ -117,11 +117,12 @@ void refuse_transposition(const ArrayExpr& whole) {
     refuse_levels(whole.span);
 }
 
-void refuse_part_of_formula(const Context& context, const std::string& part, Span use) {
-  const FieldPass& pass = *context.names.pass;
-  if (!is_for_one_array(pass) && find_part(*pass.shape, part))
+void refuse_part_of_formula(const Context& context, const Syntax& whole, const std::string& part,
+                            Span use) {
+  const std::optional<Field> field = field_of(context, whole);
+  if (field && !field->is_for_one_array && find_part(field->shape, part))
     throw Mistake("ambiguous-tuple", use, "{} could pick one of the fields `{}`, or a part of each",
-                  quote(context, use), spell(*pass.shape))
+                  quote(context, use), spell(field->shape))
         .help("pick the field first, or name the whole with `let`");
 }
 
@@ -137,13 +138,14 @@ void refuse_use_of_whole_tuple(const Context& context, const Syntax& written, co
 
 Entity check_unambiguous(Context& context, const Syntax& written,
                          Entity (*check)(Context&, const Syntax&)) {
-  const std::size_t turns = turns_taken(context);
   const std::shared_ptr<const Group> earlier = context.tuple_in_doubt;
   Entity entity = check(context, written);
-  if (const auto used = context.tuple_in_doubt;
-      used != earlier && takes_tuples_whole(context, written, entity, turns_taken(context) > turns))
-    require_one_meaning(context, *used, written.span, [&] { check(context, written); });
-  if (turns_taken(context) == turns) context.tuple_in_doubt = earlier;
+  if (const auto used = context.tuple_in_doubt; used != earlier) {
+    const bool goes_by_field = field_of(context, written).has_value();
+    if (takes_tuples_whole(context, written, entity, goes_by_field))
+      require_one_meaning(context, *used, written.span, [&] { check(context, written); });
+    if (!goes_by_field) context.tuple_in_doubt = earlier;
+  }
 
   auto* group = std::get_if<Group>(&entity);
   if (!group || !group->shape.may_be_one_array) return entity;

@@ -23,8 +23,9 @@ void require_one_meaning(Context& context, const Group& group, Span use,
 void refuse_transposition(const Context& context, const Group& group, Span use);
 /// The same for a value that is to be named, as in `let (nx, ny) = shape(R)`.
 void refuse_transposition(const ArrayExpr& whole);
-/// Throws if `part`, of a formula that goes field by field, also names one of those fields.
-void refuse_part_of_formula(const Context& context, const std::string& part, Span use);
+/// Throws if `whole` goes field by field, and its `part` also names one of those fields.
+void refuse_part_of_formula(const Context& context, const Syntax& whole, const std::string& part,
+                            Span use);
 /// Throws if `written`, which has given a value for each field, could also take their tuple.
 void refuse_use_of_whole_tuple(const Context& context, const Syntax& written, const Shape& shape);
 

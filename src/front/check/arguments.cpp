@@ -5,6 +5,7 @@
 #include "front/check/captures.h"
 #include "front/check/early_reads.h"
 #include "front/check/expressions.h"
+#include "front/check/field_indices.h"
 #include "front/check/group_types.h"
 #include "front/check/groups.h"
 #include "front/check/names.h"
@@ -29,7 +30,7 @@ void add_pointers(Signature& signature, Parameters parameters) {
 
 bool is_tuple(const Context& context, const syntax::TypeExpr& type) {
   if (type.kind != Kind::name) return type.kind == Kind::tuple;
-  const Symbol* named = find_symbol(context, type.name, NameKind::type);
+  const Symbol* named = find_symbol(context, name_of(type), NameKind::type);
   return named && std::holds_alternative<RecordName>(named->entity);
 }
 
@@ -45,11 +46,12 @@ ArrayExpr check_one_value(Context& context, const syntax::Parameter& parameter,
 /// An array, or a group of them. Arrays that are `inout` stay apart, whatever their regions.
 ArrayExpr check_array(Context& context, const syntax::Parameter& parameter, const Syntax& written,
                       const std::optional<Region>& over = std::nullopt) {
+  const Temporarily all(context.names.takes_all_fields, true);
   if (written.kind != Syntax::Kind::tuple) return check_fields(context, written, over);
   if (parameter.inout) return check_group(context, written);
   if (parameter.type.kind != Kind::array || !is_tuple(context, parameter.type.parts[0]))
     return check_fields(context, written, over);
-  const Temporarily one_array(context.names.pass, nullptr);
+  const Temporarily one_array(context.names.typing, nullptr);
   return check_whole(context, written, over);
 }
 
@@ -57,14 +59,19 @@ ArrayExpr check_array(Context& context, const syntax::Parameter& parameter, cons
 /// of the statement around it.
 ArrayExpr check_anything(Context& context, const syntax::Parameter& parameter,
                          const Syntax& written) {
+  const auto as_value = [&] { return check_one_value(context, parameter, written); };
+  if (field_of(context, written) ||
+      (names_field_index(context, written) && would_pass(context, as_value)))
+    return as_value();
   ArrayExpr whole;
   const bool is_whole = keep_if(context, [&] {
     whole = check_array(context, parameter, written);
+    if (whole.is_by_generic_field && is_value(whole) && has_field_index(context)) return false;
     const Expr* value = std::get_if<Expr>(&whole.entity);
     return !value || !(whole.domain.region || parameter.inout) ||
            !find_free_index(context, *value, whole.domain.indices);
   });
-  if (!is_whole) return check_one_value(context, parameter, written);
+  if (!is_whole) return as_value();
   whole.is_place = name_of_place(context, written) != nullptr;
   return whole;
 }
@@ -87,16 +94,13 @@ Signature signature_of(ReductionName reduction) {
 
 std::vector<syntax::Parameter> for_caller(Context& context, const Signature& signature,
                                           Parameters written) {
-  Scope generics;
-  for (const syntax::Name& generic : signature.generics) generics[generic.text];
-  const Temporarily names(context.names, signature.around.with(std::move(generics)));
+  const Temporarily names(context.names, signature.around);
   std::vector<syntax::Parameter> parameters(written.begin(), written.end());
   for (syntax::Parameter& parameter : parameters) {
     syntax::TypeExpr& type = parameter.type;
     if (signature.function && written_fields(context, type)) type.kind = Kind::group;
     syntax::TypeExpr& element = type.kind == Kind::array ? type.parts[0] : type;
     if (is_tuple(context, element)) element.kind = Kind::tuple;
-    element.name.clear();
   }
   return parameters;
 }
@@ -104,6 +108,7 @@ std::vector<syntax::Parameter> for_caller(Context& context, const Signature& sig
 ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
                          const Syntax& written, const std::optional<Region>& over) {
   if (parameter.type.kind == Kind::group) {
+    const Temporarily all(context.names.takes_all_fields, true);
     ArrayExpr whole = check_group(context, written);
     whole.is_place = name_of_place(context, written) != nullptr;
     return whole;

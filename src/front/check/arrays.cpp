@@ -111,7 +111,7 @@ BorderRule border_like(Context& context, const Syntax& model, const Type& elemen
 void refuse_matrix_product(const Context& context, const Entity& left, const Syntax& shift) {
   const Syntax& right = shift.operands[1];
   if (!std::holds_alternative<ArrayView>(left) || right.kind != Syntax::Kind::name) return;
-  const Symbol* symbol = find_symbol(context, right.text, NameKind::anything);
+  const Symbol* symbol = find_symbol(context, name_of(right), NameKind::anything);
   const ArrayView* array = symbol ? std::get_if<ArrayView>(&symbol->entity) : nullptr;
   if (!array) return;
   if (const Type& element = context.program.arrays[array->id].element;
@@ -182,7 +182,7 @@ BorderRule check_border(Context& context, const syntax::TypeExpr& array, const T
   if (written.is_name("wrap")) return {Border::wrap};
   if (written.is_name("reflect")) return {Border::reflect};
   if (is_border_like(written)) return border_like(context, written.operands[1], element);
-  if (written.kind == Kind::name && !find_symbol(context, written.text, NameKind::anything))
+  if (written.kind == Kind::name && written.meanings.empty())
     throw Mistake("bad-border", written.span, "there is no border called `{}`", written.text)
         .help(suggest(written.text, {"clamp", "wrap", "reflect"},
                       "a border is a value, `clamp`, `wrap`, `reflect` or `like(array)`"));
@@ -289,7 +289,7 @@ Expr as_target(Context& context, Expr place) {
 }
 
 ArrayView as_array(Context& context, Entity entity, Span span) {
-  return require_array(context, in_turn(context, std::move(entity), span), span);
+  return require_array(context, one_field(context, std::move(entity), span), span);
 }
 
 ArrayExpr check_whole(Context& context, const Syntax& written, const std::optional<Region>& over) {
@@ -299,8 +299,9 @@ ArrayExpr check_whole(Context& context, const Syntax& written, const std::option
     domain->has_adopted = true;
   }
   Entity entity = check_entity(context, written);
-  if (const FieldPass* pass = context.names.pass; !pass || pass->formula != &written || pass->shape)
-    entity = in_turn(context, std::move(entity), written.span);
+  if (const FormulaType* type = context.names.typing;
+      !type || type->formula != &written || type->shape)
+    entity = one_field(context, std::move(entity), written.span);
   return {std::move(entity), *domain, written.span};
 }
 

@@ -96,7 +96,7 @@ void assign_to_tuple(Context& context, const syntax::Assign& statement, Span spa
   collect_targets(context, statement.target, targets);
   if (domain && !(*domain)->region) domain.reset();
   Expr value = check_value(context, statement.value);
-  if (context.names.pass->shape) refuse_target_without_fields(statement);
+  if (context.names.typing->shape) refuse_target_without_fields(statement);
   value = hold_where_needed(context, statement.target, targets, std::move(value));
   hold_subscripts_where_needed(context, targets);
   std::span<Expr> rest = targets;
@@ -129,9 +129,11 @@ void assign(Context& context, Span written, Expr target, std::optional<Operator>
 void check_assign(Context& context, const syntax::Assign& statement, Span span) {
   if (assigns_rows(context, statement)) return check_rows(context, statement, span);
   if (statement.target.kind != Kind::tuple && !statement.target.is_name("_")) {
-    std::vector<FieldStore> stores;
+    FormulaType type;
     const std::size_t emitted = context.out->size();
-    for_each_field(context, [&] { stores.push_back(check_field_store(context, statement)); });
+    std::vector<FieldStore> stores = check_each_field(
+        context, statement, type,
+        [&](const syntax::Assign& one, std::size_t) { return check_field_store(context, one); });
     postpone_early_reads(context, emitted);
     return emit_field_stores(context, statement, std::move(stores), span);
   }
@@ -142,8 +144,8 @@ void check_assign(Context& context, const syntax::Assign& statement, Span span) 
   const std::size_t failures = context.failures;
   const Savepoint before(context);
   try {
-    const auto check = [&] { assign_to_tuple(context, statement, span); };
-    append(context, collect(context, [&] { for_each_field(context, check); }));
+    FormulaType type;
+    find_type(context, type, [&] { assign_to_tuple(context, statement, span); });
   } catch (const Mistake& mistake) {
     // These say that the targets cannot share one index.
     const std::string& code = mistake.diagnostic.code;

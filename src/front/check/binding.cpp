@@ -7,6 +7,7 @@
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/field_indices.h"
 #include "front/check/generics.h"
 #include "front/check/groups.h"
 #include "front/check/implicit_index.h"
@@ -112,24 +113,13 @@ ArrayView bind_array(Context& context, const Signature& signature,
 }
 
 /// That of the parameter as it was written: `m` for `m.vp`.
-std::string written_name(const syntax::Parameter& parameter) {
-  return parameter.name.text.substr(0, parameter.name.text.find('.'));
+NameId written_name(const Context& context, const syntax::Parameter& parameter) {
+  return context.name_facts[parameter.name.id()].whole.value_or(parameter.name.id());
 }
 
-FreeNames names_in(Context& context, const Signature& signature, const auto& written) {
+UsedNames names_in(Context& context, const Signature& signature, const auto& written) {
   const Temporarily names(context.names, signature.around);
-  return free_names(context, written);
-}
-
-/// A default sees the parameters before it.
-bool default_sees(const Signature& signature, std::size_t i, std::size_t j) {
-  return j < i && written_name(*signature.parameters[i]) != written_name(*signature.parameters[j]);
-}
-
-/// So does a type. An array's also sees the rest.
-bool type_sees(const Signature& signature, std::size_t i, std::size_t j) {
-  return default_sees(signature, i, j) ||
-         (signature.parameters[i]->type.kind == Kind::array && default_sees(signature, j, i));
+  return used_names(context, written);
 }
 
 /// Binds each parameter after those that its type and its default name.
@@ -155,13 +145,12 @@ class Binder {
     const auto depth = deeper(context_, parameter.name.span);
     const bool takes_default = !arguments_[i] && parameter.default_value;
     if (takes_default) refuse_constant_default(i);
-    const Names of_default =
-        takes_default ? names_for(i, *parameter.default_value, default_sees) : Names{};
+    const Names of_default = takes_default ? names_for(i, *parameter.default_value) : Names{};
     const auto check_default = [&](const std::optional<Region>& over) {
       const Temporarily names(context_.names, of_default);
       return default_of(parameter, over);
     };
-    const Temporarily names(context_.names, names_for(i, parameter.type, type_sees));
+    const Temporarily names(context_.names, names_for(i, parameter.type));
     const auto as_written = [&]() -> Entity {
       if (is_array(i))
         return bind_array(context_, signature_, parameter, arguments_[i], check_default);
@@ -177,20 +166,18 @@ class Binder {
   bool is_array(std::size_t i) const { return signature_.parameters[i]->type.kind == Kind::array; }
 
   /// The names for the type or the default of parameter `i`. Binds the parameters that it uses.
-  Names names_for(std::size_t i, const auto& written, const auto& sees) {
-    const FreeNames used = names_in(context_, signature_, written);
+  Names names_for(std::size_t i, const auto& written) {
+    const UsedNames used = names_in(context_, signature_, written);
     Scope scope = binding_.generics;
     for (std::size_t j = 0; j < arguments_.size(); ++j) {
-      if (!sees(signature_, i, j)) continue;
       const syntax::Parameter& other = *signature_.parameters[j];
-      scope[written_name(other)] = unbound(other);
-      if (!is_among(used, other)) continue;
-      if (const auto use = used.find(written_name(other));
+      if (j == i || !is_among(context_, used, other)) continue;
+      if (const auto use = used.find(written_name(context_, other));
           use != used.end() && use->second.is_stored && !other.inout)
         throw Mistake("bad-inout", written.span, "this would change `{}`, which is not `inout`",
-                      use->first);
+                      context_.name_facts[use->first].text);
       bind(j);
-      scope[other.name.text] = {binding_.arguments[j], other.name.span};
+      scope[other.name.id()] = {binding_.arguments[j], other.name.span};
     }
     if (signature_.function) join_split_names(context_, *signature_.function, scope);
     return signature_.around.with(std::move(scope));
@@ -198,19 +185,18 @@ class Binder {
 
   /// The default of a parameter that was split is checked once, and gives each field its part.
   ArrayExpr default_of(const syntax::Parameter& parameter, const std::optional<Region>& over) {
-    const std::string whole = written_name(parameter);
-    if (whole == parameter.name.text)
+    const NameId whole = written_name(context_, parameter);
+    if (whole == parameter.name.id())
       return check_argument(context_, parameter, *parameter.default_value, over);
-    if (!default_fields_.contains(parameter.name.text)) {
-      const Shape shape = shape_of(context_.split_names.at(signature_.function), whole);
+    if (!default_fields_.contains(parameter.name.id())) {
+      const SplitName& name = *find_split(context_.split_names.at(signature_.function), whole);
       const syntax::Parameter group{.type = {Kind::group}};
       std::vector<ArrayExpr> fields =
-          split(context_, check_argument(context_, group, *parameter.default_value), shape);
-      auto field = fields.begin();
-      for (const std::string& suffix : suffixes_of(shape))
-        default_fields_[whole + suffix] = std::move(*field++);
+          split(context_, check_argument(context_, group, *parameter.default_value), name.shape);
+      for (std::size_t field = 0; field < fields.size(); ++field)
+        default_fields_[name_of_field(context_, name, field).id()] = std::move(fields[field]);
     }
-    return default_fields_.at(parameter.name.text);
+    return default_fields_.at(parameter.name.id());
   }
 
   void refuse_constant_default(std::size_t i) const {
@@ -218,10 +204,10 @@ class Binder {
     const Syntax* place = name_of_place(context_, *parameter.default_value);
     for (const syntax::Parameter* earlier : std::span(signature_.parameters).first(i))
       if (is_array(i) && parameter.inout && !earlier->inout && place &&
-          place->is_name(written_name(*earlier)))
+          place->is_name(written_name(context_, *earlier)))
         throw Mistake("bad-inout", parameter.default_value->span,
                       "`{}` is `inout`, so its default cannot be `{}`, which is not",
-                      written_name(parameter), written_name(*earlier))
+                      context_.name_facts[written_name(context_, parameter)].text, place->text)
             .help("pass a `var` array for it, or copy the other into a `var` in the function");
   }
 
@@ -232,7 +218,7 @@ class Binder {
   std::int64_t trial_;
   Supply supply_;
   std::vector<Progress> progress_;
-  std::map<std::string, ArrayExpr> default_fields_;
+  std::map<NameId, ArrayExpr> default_fields_;
 };
 
 /// In `axpy(inout y, a, y)` the second `y` keeps the values that it had at the call.
@@ -254,12 +240,12 @@ void copy_if_also_changed(Context& context, const Signature& signature, CallBind
   }
 }
 
-std::vector<std::string> passed_regions(const CallBinding& binding,
-                                        const syntax::Function& function) {
-  std::vector<std::string> names;
+std::vector<syntax::Name> passed_regions(const CallBinding& binding,
+                                         const syntax::Function& function) {
+  std::vector<syntax::Name> names;
   for (const CallBinding::RegionSource& source : binding.regions) names.push_back(source.name);
   for (const syntax::Parameter& parameter : function.parameters)
-    if (parameter.type.kind == Kind::region) names.push_back(parameter.name.text);
+    if (parameter.type.kind == Kind::region) names.push_back(parameter.name);
   return names;
 }
 
@@ -325,8 +311,10 @@ CallBinding bind_arguments(Context& context, const Signature& signature, Argumen
   for (const CallBinding::RegionSource& source : binding.regions)
     if (signature.parameters[source.parameter]->is_inferred)
       binding.key += fmt::format(
-          "{};", fmt::join(std::get<Region>(binding.generics.at(source.name).entity).names, ","));
+          "{};",
+          fmt::join(std::get<Region>(binding.generics.at(source.name.id()).entity).names, ","));
   bind_captures(context, signature.captures, binding, use);
+  binding.key += key_of_ties(context, signature.around.tie, values_of(binding));
   return binding;
 }
 
@@ -339,23 +327,14 @@ std::vector<Entity> bind_in_order(Context& context, const Signature& signature, 
 }
 
 bool type_uses_parameters(Context& context, const Signature& signature, std::size_t parameter) {
-  const FreeNames used = names_in(context, signature, signature.parameters[parameter]->type);
-  for (std::size_t other = 0; other < signature.parameters.size(); ++other)
-    if (type_sees(signature, parameter, other) && is_among(used, *signature.parameters[other]))
-      return true;
-  return false;
+  const UsedNames used = names_in(context, signature, signature.parameters[parameter]->type);
+  return std::ranges::any_of(signature.parameters, [&](const syntax::Parameter* other) {
+    return is_among(context, used, *other);
+  });
 }
 
-bool is_among(const FreeNames& names, const syntax::Parameter& parameter) {
-  const auto use = names.find(written_name(parameter));
-  if (use == names.end()) return names.contains(parameter.name.text);
-  return use->second.is_read || parameter.type.kind == Kind::function;
-}
-
-Symbol unbound(const syntax::Parameter& parameter) {
-  // Only a function hides a function.
-  return {parameter.type.kind == Kind::function ? Entity(Broken{}) : Entity(Expr{}),
-          parameter.name.span, Symbol::Role::unbound};
+bool is_among(const Context& context, const UsedNames& names, const syntax::Parameter& parameter) {
+  return names.contains(parameter.name.id()) || names.contains(written_name(context, parameter));
 }
 
 std::vector<Expr> values_of(const CallBinding& binding) {
@@ -373,17 +352,17 @@ std::vector<Expr> values_of(const CallBinding& binding) {
 std::vector<DimensionName> passed_names(const CallBinding& binding,
                                         const syntax::Function& function, const Scope& scope) {
   std::vector<DimensionName> all;
-  for (const std::string& name : passed_regions(binding, function))
-    if (const auto symbol = scope.find(name);
-        symbol != scope.end() && !keeps_names(binding, function, name))
+  for (const syntax::Name& name : passed_regions(binding, function))
+    if (const auto symbol = scope.find(name.id());
+        symbol != scope.end() && !keeps_names(binding, function, name.id()))
       for (DimensionName one : names_of(std::get<Region>(symbol->second.entity)))
         all.push_back(one);
   return all;
 }
 
-bool keeps_names(const CallBinding& binding, const syntax::Function& function,
-                 const std::string& region) {
-  const auto source = std::ranges::find(binding.regions, region, &CallBinding::RegionSource::name);
+bool keeps_names(const CallBinding& binding, const syntax::Function& function, NameId region) {
+  const auto source =
+      std::ranges::find(binding.regions, region, [](const auto& one) { return one.name.id(); });
   return source != binding.regions.end() && function.parameters[source->parameter].is_inferred;
 }
 
@@ -392,14 +371,14 @@ Names names_as_declared(Context& context, const syntax::Function& function,
   Temporarily names(context.names, binding.names);
   Temporarily domains(context.domains, {});
   Scope& scope = context.names.scopes.back();
-  for (const std::string& name : passed_regions(binding, function))
-    if (const auto symbol = scope.find(name); symbol != scope.end()) {
+  for (const syntax::Name& name : passed_regions(binding, function))
+    if (const auto symbol = scope.find(name.id()); symbol != scope.end()) {
       Region& region = std::get<Region>(symbol->second.entity);
-      if (!keeps_names(binding, function, name))
-        region.names = new_names(context, name, region.rank());
+      if (!keeps_names(binding, function, name.id()))
+        region.names = new_names(context, name.text, region.rank());
     }
   for (const syntax::Parameter& parameter : function.parameters)
-    if (const auto symbol = scope.find(parameter.name.text);
+    if (const auto symbol = scope.find(parameter.name.id());
         symbol != scope.end() && parameter.type.kind == Kind::array)
       collect(context, [&] {
         std::get<ArrayView>(symbol->second.entity).names =

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "front/check/arrays.h"
-#include "front/check/free_names.h"
+#include "front/check/used_names.h"
 
 namespace tessel::check {
 
@@ -24,8 +24,8 @@ Signature signature_of(ReductionName reduction);
 /// One for each parameter; empty if it takes its default.
 using Arguments = std::vector<std::optional<ArrayExpr>>;
 
-/// These parameters of the signature, for `check_arguments`. Each type that is a name becomes a
-/// group, a tuple or nothing, so that it is not looked up among the caller's names.
+/// These parameters of the signature, for `check_arguments`. The name of a record becomes a group
+/// or a tuple.
 std::vector<syntax::Parameter> for_caller(Context& context, const Signature& signature,
                                           std::span<const syntax::Parameter> written);
 
@@ -42,7 +42,7 @@ Arguments check_arguments(Context& context, const syntax::Name& callee,
 struct CallBinding {
   /// Where a generic region is to be found: in these dimensions of this array parameter.
   struct RegionSource {
-    std::string name;
+    syntax::Name name;
     std::size_t parameter;
     int first;
     std::vector<int> factors;
@@ -72,10 +72,8 @@ std::vector<Entity> bind_in_order(Context& context, const Signature& signature, 
                                   Scope generics, const Supply& supply);
 bool type_uses_parameters(Context& context, const Signature& signature, std::size_t parameter);
 
-/// Whether a part of a signature that has these free names uses the parameter.
-bool is_among(const FreeNames& names, const syntax::Parameter& parameter);
-/// Stands for a parameter that has no value yet, so that its name never means the top level's.
-Symbol unbound(const syntax::Parameter& parameter);
+/// Whether a part of a signature that has these names uses the parameter.
+bool is_among(const Context& context, const UsedNames& names, const syntax::Parameter& parameter);
 
 /// Equal for arguments that can share an instance.
 std::string key_of(Context& context, const Entity& entity);
@@ -89,8 +87,7 @@ std::vector<DimensionName> passed_names(const CallBinding& binding,
                                         const syntax::Function& function, const Scope& scope);
 
 /// Whether a generic region keeps the caller's names, as that of a parameter without a type does.
-bool keeps_names(const CallBinding& binding, const syntax::Function& function,
-                 const std::string& region);
+bool keeps_names(const CallBinding& binding, const syntax::Function& function, NameId region);
 
 /// `binding.names`, but with the names of dimensions that the function's signature gives them. So
 /// its body means the same when it is written out in its caller.

@@ -27,8 +27,8 @@ Branch check_branch(Context& context, const Syntax& written, const Expr& guard) 
     guarded.emplace(guards, list(guards.empty() ? guard : both(guards[0], guard)));
   }
   std::optional<Temporarily<bool>> conditional;
-  if (context.names.pass && !find_free_index(context, guard))
-    conditional.emplace(context.names.pass->is_conditional, true);
+  if (context.names.typing && !find_free_index(context, guard))
+    conditional.emplace(context.names.typing->is_conditional, true);
   Branch branch;
   branch.statements = collect(context, [&] { branch.value = check_value(context, written); });
   if (!branch.statements.empty() && !find_free_index(context, guard))

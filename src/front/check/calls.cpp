@@ -9,7 +9,7 @@
 #include "front/check/expressions.h"
 #include "front/check/externs.h"
 #include "front/check/facts.h"
-#include "front/check/field_calls.h"
+#include "front/check/field_indices.h"
 #include "front/check/functions.h"
 #include "front/check/group_results.h"
 #include "front/check/group_statements.h"
@@ -68,7 +68,7 @@ Group construct_group(Context& context, RecordName record, const GroupType& type
 
 Entity construct(Context& context, RecordName record, const Syntax& call) {
   const Syntax& callee = call.operands[0];
-  if (const auto group = check_group_type(context, {Kind::name, callee.span, callee.text}))
+  if (const auto group = check_group_type(context, as_type(name_of(callee))))
     return construct_group(context, record, *group, call);
   const Type type = check_record(context, record);
   std::vector<syntax::Parameter> parameters;
@@ -244,7 +244,6 @@ bool is_generic_group(const std::optional<ArrayExpr>& argument) {
 /// A call for each element is bound again for each field, with all that its defaults do.
 void refuse_repeated_changes(const Context& context, std::span<const tree::Stmt> binding,
                              Span call) {
-  if (!context.names.pass || !context.names.pass->is_repeated) return;
   if (const Changes changes = changes_of(context, binding);
       !changes.arrays.empty() || !changes.variables.empty())
     throw Mistake("several-fields", call,
@@ -253,12 +252,12 @@ void refuse_repeated_changes(const Context& context, std::span<const tree::Stmt>
 }
 
 std::optional<Entity> call_with(Context& context, const FunctionName& declared, Arguments arguments,
-                                Span span, Stands stands) {
+                                Span span, Stands stands, bool is_repeated = false) {
   const bool is_generic = std::ranges::any_of(arguments, is_generic_group);
   const FunctionName function = specialise(context, declared, arguments);
   const std::size_t emitted = context.out->size();
   CallBinding binding = bind_arguments(context, signature_of(function), std::move(arguments), span);
-  refuse_repeated_changes(context, std::span(*context.out).subspan(emitted), span);
+  if (is_repeated) refuse_repeated_changes(context, std::span(*context.out).subspan(emitted), span);
   join_split_names(context, *function.syntax, binding.names.scopes.back());
   std::optional<Entity> result = call_bound(context, function, std::move(binding), span, stands);
   if (Group* group = result ? std::get_if<Group>(&*result) : nullptr; group && !is_generic)
@@ -279,7 +278,7 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
                   : "a product needs `*`");
   // For the library's noise, which must differ between the fields of a group: 0, 1, ...
   if (callee.text == "field_number" && context.names.module->is_library)
-    return integer(context.names.pass ? context.names.pass->field : 0);
+    return integer(call.expansion ? call.expansion->field->number : 0);
   const Entity named = look_up(context, name_of(callee), NameKind::callable).entity;
   if (const auto* function = std::get_if<FunctionName>(&named)) {
     if (gives_row(*function->syntax)) misplace_row(function->syntax->name.text, call.span);
@@ -288,14 +287,15 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
     Arguments arguments =
         check_arguments(context, function->syntax->name, parameters, arguments_of(call), call.span);
     FunctionName callee_here = *function;
-    keep_to_own_field(context, callee_here, parameters, arguments, call.span);
+    tie_call(context, callee_here, arguments, call);
     // For `x: [R] T`, either R stands for several regions, or T for a tuple.
     for (std::size_t i = 0; i < arguments.size() && !function->module->is_library; ++i)
       if (arguments[i] && group_in(*arguments[i]) &&
           parameters[i].type.kind == syntax::TypeExpr::Kind::array)
         require_one_meaning(context, *group_in(*arguments[i]), call.span,
                             [&] { call_anything(context, call, stands); });
-    return call_with(context, callee_here, std::move(arguments), call.span, stands);
+    return call_with(context, callee_here, std::move(arguments), call.span, stands,
+                     call.expansion != nullptr);
   }
   if (const auto* record = std::get_if<RecordName>(&named))
     return construct(context, *record, call);
@@ -313,7 +313,7 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
 const FunctionName* function_called(const Context& context, const Syntax& call) {
   if (call.kind != Syntax::Kind::call || call.operands[0].kind != Syntax::Kind::name)
     return nullptr;
-  const Symbol* symbol = find_symbol(context, call.operands[0].text, NameKind::callable);
+  const Symbol* symbol = find_symbol(context, name_of(call.operands[0]), NameKind::callable);
   return symbol ? std::get_if<FunctionName>(&symbol->entity) : nullptr;
 }
 

@@ -3,22 +3,15 @@
 #include <algorithm>
 
 #include "front/check/effects.h"
-#include "front/check/free_names.h"
 #include "front/check/groups.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/places.h"
 #include "front/check/types.h"
+#include "front/check/used_names.h"
 
 namespace tessel::check {
 namespace {
-
-bool is_local(const Context& context, const std::string& name, const Symbol* symbol) {
-  return std::ranges::any_of(context.names.scopes, [&](const Scope& scope) {
-    const auto found = scope.find(name);
-    return found != scope.end() && &found->second == symbol;
-  });
-}
 
 bool can_change(const Context& context, const Entity& entity) {
   if (const auto* group = std::get_if<Group>(&entity))
@@ -132,34 +125,28 @@ bool is_same(const Entity& one, const Entity& other) {
 
 FunctionName enclose(const Context& context, const syntax::Function& function) {
   std::vector<Capture> captures;
-  std::multimap<std::string, const Symbol*, std::less<>> outer;
-  for (const auto& [name, use] : free_names(context, function)) {
-    const Symbol* called = find_symbol(context, name, NameKind::callable);
-    const Symbol* read = use.is_read ? find_symbol(context, name, NameKind::anything) : nullptr;
-    if (is_local(context, name, called)) captures.push_back({name, *called});
-    if (read != called && is_local(context, name, read))
-      captures.push_back({name, *read, use.is_stored && can_change(context, read->entity)});
-    for (const Symbol* symbol : {read, called})
-      if (symbol && !is_local(context, name, symbol)) outer.emplace(name, symbol);
-  }
+  for (const auto& [id, use] : used_names(context, function))
+    if (const Symbol* symbol = find_local(context, id);
+        symbol && (use.is_read || suits(symbol->entity, NameKind::callable)))
+      captures.push_back({context.name_facts[id].text, *symbol,
+                          use.is_stored && can_change(context, symbol->entity), id});
+  std::ranges::stable_sort(captures, {}, &Capture::name);
   return {&function, context.names.module,
-          std::make_shared<const std::vector<Capture>>(std::move(captures)), nullptr,
-          std::make_shared<OuterMeanings::element_type>(std::move(outer))};
+          std::make_shared<const std::vector<Capture>>(std::move(captures))};
 }
 
 Names names_around(const FunctionName& function) {
-  if (!function.captures) return {function.module};
-  // One name may stand for both a function and a variable, which then comes second.
-  Scope outer, inner;
+  if (!function.captures) return {.module = function.module, .tie = function.tie};
+  Scope scope;
   for (Capture capture : *function.captures) {
     if (capture.symbol.role == Symbol::Role::per_element) capture.symbol.role = Symbol::Role::plain;
-    (outer.contains(capture.name) ? inner : outer)[capture.name] = std::move(capture.symbol);
+    scope[capture.id] = std::move(capture.symbol);
   }
-  inner[function.syntax->name.text] = {
+  scope[function.syntax->name.id()] = {
       FunctionName{function.declared ? function.declared : function.syntax, function.module,
                    function.captures},
       function.syntax->name.span};
-  return {function.module, {std::move(outer), std::move(inner)}, nullptr, function.outer};
+  return {function.module, {std::move(scope)}, nullptr, function.tie};
 }
 
 bool stores_to_captured_value(const FunctionName& function) {

@@ -105,4 +105,36 @@ void Savepoint::roll_back(Context& context) const {
                 [&](const auto& entry) { return entry.second.id >= reductions; });
 }
 
+bool would_pass(Context& context, const std::function<void()>& check) {
+  const Temporarily diagnostics(context.diagnostics, {});
+  const Temporarily failures(context.failures, {});
+  keep_if(context, [&] {
+    try {
+      check();
+    } catch (const Mistake&) {
+      ++context.failures;
+    }
+    return false;
+  });
+  return context.failures == 0;
+}
+
+bool keep_if(Context& context, const std::function<bool()>& check) {
+  const Savepoint before(context);
+  const std::deque<Domain> domains = context.domains;
+  const auto in_doubt = context.tuple_in_doubt;
+  const FormulaType type = context.names.typing ? *context.names.typing : FormulaType{};
+  bool is_kept = false;
+  tree::Block statements = collect(context, [&] { is_kept = check(); });
+  if (is_kept) {
+    append(context, std::move(statements));
+    return true;
+  }
+  std::ranges::copy(domains, context.domains.begin());
+  context.tuple_in_doubt = in_doubt;
+  if (context.names.typing) *context.names.typing = type;
+  before.roll_back(context);
+  return false;
+}
+
 }  // namespace tessel::check

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <set>
 #include <span>
 #include <utility>
@@ -77,7 +78,8 @@ struct VariableFacts {
   std::optional<std::int64_t> pinned;
   bool passed_recursively = false;  // Then it is too late to pin it.
   Dimension dimension;              // Of an index.
-  bool is_early = false;            // See early_reads.h.
+  TiePointer tie;
+  bool is_early = false;  // See early_reads.h.
 };
 
 struct BorderRule {
@@ -199,8 +201,27 @@ struct Routine {
   bool is_inlined = false;  // A function that has passed the checks is being written out in it.
 };
 
-/// A formula that is being checked for each field of the groups in it. See groups.h.
-struct FieldPass {
+/// What typing has decided of one part of a formula. See formulas.h.
+struct PartType {
+  enum class Takes { nothing, region, elements };  // Of one field.
+  enum class Reading {                             // Of a tuple.
+    value,
+    group,
+    elements,  // A group of its items' elements at the present index.
+  };
+  Takes takes = Takes::nothing;
+  Reading reading = Reading::value;
+  bool has_unlike_items = false;  // It is one array of tuples, but not all are over its region.
+  std::shared_ptr<const Entity> made;  // Its result, if that serves all the fields.
+};
+
+struct Expansion {
+  PartType part;
+  std::shared_ptr<const Field> field;
+};
+
+/// How a formula goes by the fields of the groups in it. See formulas.h.
+struct FormulaType {
   enum class Kind {
     formula,
     reduction,  // One without brackets.
@@ -213,23 +234,22 @@ struct FieldPass {
     by_region,  // Separate arrays if their regions were declared apart, also inside a formula.
   };
 
+  /// Whether the formula must mean for each field what it would for one array.
+  bool is_for_one_array() const { return kind == Kind::regions || (shape && shape->is_generic); }
+
   Kind kind = Kind::formula;
   Tuples tuples = Tuples::as_written;
   const Syntax* formula = nullptr;  // All of it, if it may be a group.
   bool is_conditional = false;      // The present operand is in a branch.
 
   std::optional<Shape> shape;  // Unknown until a group is met.
-  std::size_t turns_taken = 0;
-  std::size_t region_turns = 0;      // Those of `turns_taken` that took only a field's own region.
-  bool has_joined_regions = false;   // A tuple over regions declared apart became one array.
-  std::optional<Span> nested_tuple;  // A tuple of groups that could also be one of elements.
-  bool is_repeated = false;  // The text has been checked before, in this pass or one around it.
-  std::map<const Syntax*, Entity> made_once;  // Results of calls, from that first time.
+  std::map<const Syntax*, PartType> parts;
+  std::set<std::size_t> numbers;            // The fields that are no arrays, in some group.
+  std::vector<int> ranks;                   // The highest of each field.
+  std::set<const Syntax*> separate_tuples;  // These have turned out to be groups.
+  bool has_joined_regions = false;          // A tuple over regions declared apart became one array.
+  std::optional<Span> nested_tuple;         // A tuple of groups that could also be one of elements.
 
-  // Of the present turn.
-  std::size_t field = 0;
-  bool is_at_number = false;             // A region was wanted of a field that is a number.
-  std::vector<VariableId> own_indices;   // Those that run over one field's region, here or around.
   std::set<DimensionName> shared_names;  // Such as that of S, for a generic `[R, S]`.
 };
 
@@ -237,16 +257,17 @@ struct FieldPass {
 struct SplitName {
   syntax::Name name;
   Shape shape;
-  std::set<std::string> numbers;  // Of a generic region: the suffixes of fields that are no arrays.
+  std::set<std::size_t> numbers;  // Of a generic region: the fields that are no arrays.
 };
 
 struct Names {
   Module* module = nullptr;
-  std::deque<Scope> scopes;   // Inside the module's own.
-  FieldPass* pass = nullptr;  // Says which field the name of a group stands for.
-  OuterMeanings outer;        // These come before whatever the module has declared since.
+  std::deque<Scope> scopes;       // Inside the top level.
+  FormulaType* typing = nullptr;  // Of the innermost formula, while it is being typed.
+  TiePointer tie;                 // Of the present function.
+  bool takes_all_fields =
+      false;  // In spite of `tie`, as a whole reduction or an array argument does.
 
-  Scope& innermost() { return scopes.empty() ? module->scope : scopes.back(); }
   Names with(Scope scope) const {
     Names inner = *this;
     inner.scopes.push_back(std::move(scope));
@@ -300,9 +321,15 @@ struct Context {
   std::vector<Diagnostic> diagnostics;
   std::size_t failures = 0;  // Statements that were abandoned, with or without a diagnostic.
   std::map<std::string, Module> modules;
+  std::map<FileId, const Module*> modules_by_file;
   Module* prelude = nullptr;
-  std::map<std::string, Module*, std::less<>>
-      file_aliases;  // Numbers, for names that the checker writes.
+  Module builtins{.is_library = true};
+  IdVector<NameId, NameFacts> name_facts;
+  std::map<std::pair<NameId, std::string>, NameId> derived_names;
+  NameId field_indices = name_facts.add({});  // A scope's name for its indices of one field.
+  Scope top_level;                            // Of all files, with the builtins.
+  /// What each use of a name from the top level was first found to mean.
+  mutable std::map<std::pair<Span, NameId>, NameId> first_meanings;
 
   Names names;
   Routine routine;
@@ -326,6 +353,10 @@ struct Context {
 inline int first_equal_number(const Context& context, int number) {
   const auto equal = context.equal_numbers.find(number);
   return equal == context.equal_numbers.end() ? number : equal->second;
+}
+
+inline Scope& innermost_scope(Context& context) {
+  return context.names.scopes.empty() ? context.top_level : context.names.scopes.back();
 }
 
 /// Null at the top level.
@@ -394,5 +425,10 @@ struct Savepoint {
 
   std::size_t variables, arrays, functions, reductions, externs;
 };
+
+/// Whether `check` finds no mistake. It leaves no trace.
+bool would_pass(Context& context, const std::function<void()>& check);
+/// Runs `check`, and undoes all that it did if it gives false.
+bool keep_if(Context& context, const std::function<bool()>& check);
 
 }  // namespace tessel::check

@@ -55,64 +55,62 @@ void add_generics(Context& context, const Signature& signature, std::size_t i,
 /// What the generics and the parameters stand for, as far as the arguments beside `filled` say.
 /// Formulas and defaults are computed only if they are among the `used` names.
 Scope scope_of_call(Context& context, const Signature& signature, const Arguments& arguments,
-                    std::size_t filled, FreeNames used) {
+                    std::size_t filled, UsedNames used) {
   Scope scope;
   for (std::size_t i = arguments.size(); i-- > 0;) {
     const syntax::Parameter& parameter = *signature.parameters[i];
     if (arguments[i] && i != filled && parameter.type.kind == Kind::array)
       add_generics(context, signature, i, *arguments[i], scope);
-    if (!arguments[i] && is_among(used, parameter))
-      for (const auto& [name, use] : free_names(context, *parameter.default_value))
+    if (!arguments[i] && is_among(context, used, parameter))
+      for (const auto& [name, use] : used_names(context, *parameter.default_value))
         used[name].is_read |= use.is_read;
   }
-  for (const syntax::Name& generic : signature.generics)
-    scope.try_emplace(generic.text, Symbol{Broken{}, generic.span, Symbol::Role::unbound});
+
   for (std::size_t i = 0; i < arguments.size(); ++i) {
     const syntax::Parameter& parameter = *signature.parameters[i];
-    Symbol symbol = unbound(parameter);
-    if (is_among(used, parameter)) {
-      const Temporarily names(context.names, signature.around.with(scope));
-      const ArrayExpr given =
-          arguments[i] ? *arguments[i]
-                       : check_argument(context, for_caller(context, signature, {&parameter, 1})[0],
-                                        *parameter.default_value);
-      symbol = {as_passed(context, given), given.span};
-    }
-    scope[parameter.name.text] = std::move(symbol);
+    if (!is_among(context, used, parameter)) continue;
+    const Temporarily names(context.names, signature.around.with(scope));
+    const ArrayExpr given =
+        arguments[i] ? *arguments[i]
+                     : check_argument(context, for_caller(context, signature, {&parameter, 1})[0],
+                                      *parameter.default_value);
+    scope[parameter.name.id()] = {as_passed(context, given), given.span};
   }
   return scope;
 }
 
 struct Filling {
-  Shape shape;                  // Without parts if the default is one region.
-  std::vector<Region> regions;  // Of each of the parameter's fields.
-  std::vector<bool> is_number;  // Then a number stays one.
+  Shape shape;                    // Without parts if the default is one region.
+  std::vector<Region> regions;    // Of each of the parameter's fields.
+  std::set<std::size_t> numbers;  // In these fields, a number stays one.
 };
 
 Filling find_filling(Context& context, const Signature& signature, const Arguments& arguments,
-                     std::size_t filled, const std::string& generic, const Syntax& written) {
+                     std::size_t filled, NameId generic, const Syntax& written) {
   const Temporarily names(context.names, signature.around);
   const Temporarily domains(context.domains, {});
   const Syntax& extent = *signature.parameters[filled]->type.extent;
   const Savepoint before(context);
   Filling filling;
-  const auto add_region = [&] {
+  FormulaType type;
+  const auto check = [&](const std::vector<Syntax>& both, std::size_t field) {
     const Pushed decided(context.names.scopes,
-                         {{generic, {check_region(context, written), written.span}}});
-    const auto region = in_earlier_terms(context, check_extent(context, extent), before);
+                         {{generic, {check_region(context, both[0]), written.span}}});
+    const auto region = in_earlier_terms(context, check_extent(context, both[1]), before);
     if (!region)
       throw Mistake("undecided-generic", written.span,
                     "this region does not follow from the arguments");
     box_of(*region, written.span);
-    filling.regions.push_back(*region);
-    filling.is_number.push_back(context.names.pass->is_at_number && is_point(context, *region));
+    if (type.numbers.contains(field) && is_point(context, *region)) filling.numbers.insert(field);
+    return *region;
   };
   collect(context, [&] {
-    FreeNames used = free_names(context, extent);
-    used.merge(free_names(context, written));
+    UsedNames used = used_names(context, extent);
+    used.merge(used_names(context, written));
     Scope scope = scope_of_call(context, signature, arguments, filled, std::move(used));
     context.names.scopes.push_back(std::move(scope));
-    filling.shape = for_each_field(context, add_region).value_or(Shape{});
+    filling.regions = check_each_field(context, std::vector{written, extent}, type, check);
+    filling.shape = type.shape.value_or(Shape{});
   });
   before.roll_back(context);
   return filling;
@@ -126,7 +124,7 @@ void fill(Context& context, ArrayExpr& argument, const Filling& filling) {
   std::vector<ArrayExpr> fields = split(context, argument, shape);
   for (std::size_t i = 0; i < fields.size(); ++i) {
     const Region& region = filling.regions[i % filling.regions.size()];
-    if (is_value(fields[i]) && !filling.is_number[i % filling.regions.size()])
+    if (is_value(fields[i]) && !filling.numbers.contains(i % filling.regions.size()))
       close_domain(context, fields[i].domain, region, fields[i].span);
   }
   argument = shape.parts.empty() ? std::move(fields[0])
@@ -143,11 +141,11 @@ void fill_default_regions(Context& context, const FunctionName& function, Argume
     const syntax::TypeExpr& type = function.syntax->parameters[i].type;
     if (type.kind != Kind::array || !arguments[i]) continue;
     for (const Syntax& item : type.extent->operands)
-      if (const auto found = function.syntax->default_regions.find(item.text);
-          found != function.syntax->default_regions.end() && has_number(context, *arguments[i]))
-        fill(context, *arguments[i],
-             find_filling(context, signature_of(function), arguments, i, found->first,
-                          found->second));
+      for (const auto& [place, region] : function.syntax->default_regions)
+        if (const NameId generic = function.syntax->generics[place].id();
+            item.is_name(generic) && has_number(context, *arguments[i]))
+          fill(context, *arguments[i],
+               find_filling(context, signature_of(function), arguments, i, generic, region));
   }
 }
 

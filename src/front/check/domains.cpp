@@ -6,7 +6,7 @@
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
-#include "front/check/groups.h"
+#include "front/check/field_indices.h"
 #include "front/check/names.h"
 #include "front/check/regions.h"
 
@@ -15,11 +15,22 @@ namespace {
 
 using Kind = Syntax::Kind;
 
+/// What a name that is about to be declared has stood for until now.
+const Symbol* find_hidden(const Context& context, const Syntax& pattern) {
+  syntax::Name name = name_of(pattern);
+  if (!name.meanings.empty()) name.meanings.erase(name.meanings.begin());
+  return find_symbol(context, name, NameKind::anything);
+}
+
+const Symbol* find_used(const Context& context, const Syntax& name) {
+  return find_symbol(context, name_of(name), NameKind::anything);
+}
+
 /// `i in R` declares an index, unless `i` is a direction.
 bool declares_index(const Context& context, const Syntax& item) {
   if (item.op != Operator::in || !item.operands[0].is_pattern()) return false;
   const Syntax& pattern = item.operands[0];
-  const Symbol* symbol = find_symbol(context, pattern.text, NameKind::anything);
+  const Symbol* symbol = find_hidden(context, pattern);
   if (!symbol) return true;
   const Expr* value = std::get_if<Expr>(&symbol->entity);
   auto is_int = [](const Type& type) { return type.is_integer(); };
@@ -34,18 +45,18 @@ bool declares_index(const Context& context, const Syntax& item) {
 }
 
 /// The indices that a name stands for, if it stands for nothing else.
-std::vector<VariableId> indices_named(const Context& context, const Syntax& written) {
+std::vector<VariableId> indices_named(const Context& context, const Syntax& written,
+                                      decltype(find_used) find) {
   std::vector<VariableId> indices;
   if (written.kind == Kind::tuple) {
     for (const Syntax& part : written.operands) {
-      const auto more = indices_named(context, part);
+      const auto more = indices_named(context, part, find);
       if (more.empty()) return {};
       indices.insert(indices.end(), more.begin(), more.end());
     }
     return indices;
   }
-  const Symbol* symbol =
-      written.kind == Kind::name ? find_symbol(context, written.text, NameKind::anything) : nullptr;
+  const Symbol* symbol = find(context, written);
   const Expr* value = symbol ? std::get_if<Expr>(&symbol->entity) : nullptr;
   if (!value) return {};
   for (const Expr& part :
@@ -82,7 +93,7 @@ struct Item {
   const Syntax* pattern;
   Region region;
   std::vector<VariableId> namesakes;  // The indices that the pattern stood for until now.
-  bool is_of_field = false;           // It is another region for each field of a group.
+  const Syntax* written = nullptr;    // The region, unless it is that of outer indices.
 };
 
 const Domain* owner_of(const Context& context, VariableId index) {
@@ -97,7 +108,7 @@ std::optional<std::vector<Item>> items_along(const Context& context,
   if (!context.domains.back().is_reduction) return std::nullopt;
   std::vector<Item> items;
   for (const Syntax& name : written) {
-    const auto indices = indices_named(context, name);
+    const auto indices = indices_named(context, name, find_used);
     std::vector<Expr> ranges;
     for (VariableId index : indices) {
       const Domain* outer = owner_of(context, index);
@@ -116,16 +127,14 @@ std::vector<Item> check_items(Context& context, std::span<const Syntax> written)
   std::vector<Item> items;
   Temporarily domains(context.domains, {});
   for (const Syntax& item : written) {
-    const std::size_t turns = turns_taken(context);
     if (declares_index(context, item))
       items.push_back({&item.operands[0], check_region(context, item.operands[1]),
-                       indices_named(context, item.operands[0])});
+                       indices_named(context, item.operands[0], find_hidden)});
     else
       items.push_back({nullptr, region_or_slice(context, check_entity(context, item), item.span)});
     if (items.back().namesakes.size() != std::size_t(items.back().region.rank()))
       items.back().namesakes.clear();
-    items.back().is_of_field =
-        turns_taken(context) > turns && is_for_one_array(*context.names.pass);
+    items.back().written = items.back().pattern ? &item.operands[1] : &item;
   }
   return items;
 }
@@ -162,16 +171,16 @@ void close_with_items(Context& context, Domain& domain, const std::vector<Item>&
   std::vector<Region> regions;
   for (const Item& item : items) regions.push_back(item.region);
   close_domain(context, domain, multiply_regions(std::move(regions), span), span);
-  std::span<const VariableId> rest = domain.indices;
+  const std::vector<VariableId> indices = domain.indices;
+  std::span<const VariableId> rest = indices;
   for (const Item& item : items) {
     if (item.pattern)
       name_indices(context, *item.pattern, rest.first(item.region.rank()), item.region.parts);
     domain.names_indices |= item.pattern != nullptr;
     for (std::size_t d = 0; d < item.namesakes.size(); ++d)
       take_place(context, domain, rest[d], item.namesakes[d]);
-    for (int d = 0; d < item.region.rank() && item.is_of_field; ++d)
-      if (!context.names.pass->shared_names.contains(item.region.name(d)))
-        context.names.pass->own_indices.push_back(rest[d]);
+    for (int d = 0; d < item.region.rank() && item.written; ++d)
+      tie_to_region(context, rest[d], *item.written, item.region.name(d));
     rest = rest.subspan(item.region.rank());
   }
   domain.outer_position = outer_position(context, domain);

@@ -14,6 +14,7 @@
 namespace tessel::check {
 
 using Syntax = syntax::Expr;
+using syntax::NameId;
 using syntax::Operator;
 using tree::ArrayId;
 using tree::VariableId;
@@ -63,17 +64,15 @@ using RecordName = DeclarationName<syntax::Record>;
 struct Capture;
 using Captures = std::shared_ptr<const std::vector<Capture>>;
 
-struct Symbol;
-/// Of the top level, its imports and the builtins. One name may be a variable's and then a
-/// function's.
-using OuterMeanings = std::shared_ptr<const std::multimap<std::string, const Symbol*, std::less<>>>;
+struct Tie;
+using TiePointer = std::shared_ptr<const Tie>;
 
 struct FunctionName {
   const syntax::Function* syntax;
   Module* module;
   Captures captures;                           // Null if it is declared at the top level.
   const syntax::Function* declared = nullptr;  // If `specialise` has made `syntax` from it.
-  OuterMeanings outer;  // What the names that it does not capture meant at its declaration.
+  TiePointer tie;                              // Of one call.
 };
 
 struct BuiltinName {
@@ -96,6 +95,24 @@ struct ArrayExpr;
 struct Group {
   Shape shape;
   std::shared_ptr<const std::vector<ArrayExpr>> fields;
+  const Syntax* source = nullptr;    // The expression that has just given it.
+  std::optional<std::size_t> field;  // That which an expansion has made `source` stand for.
+};
+
+/// One field of a formula.
+struct Field {
+  Shape shape;
+  std::size_t number = 0;
+  std::optional<int> low_rank;           // Its rank, if another field has a higher one.
+  bool is_for_one_array = false;         // As in FormulaType,
+  std::set<DimensionName> shared_names;  // and so are these.
+};
+
+/// Says that a value or a call depends on an index of one field. See field_indices.h.
+struct Tie {
+  Field field;
+  bool is_certain = true;           // Otherwise it has only an element of that field, or a `var`.
+  std::vector<VariableId> indices;  // Of a call: all such indices that are in force there.
 };
 
 /// A name whose declaration had a mistake. Statements that use it are dropped in silence.
@@ -110,32 +127,52 @@ struct Symbol {
     direction,    // `name in R` is an edge of R, and does not declare an index.
     per_element,  // Declared in a parallel block, with a value for each index.
     hides_index,  // In `accumulate`: a field or a parameter that is called `index`.
-    unbound,      // In a signature: a parameter or a generic whose value is not yet known.
+
   };
   Entity entity;
   Span span;
   Role role = Role::plain;
   std::vector<Expr> mask;  // Of a `per_element` name: that under which it was declared.
 };
-using Scope = std::map<std::string, Symbol, std::less<>>;
+/// What some declarations stand for at present.
+using Scope = std::map<NameId, Symbol>;
+using Spellings = std::map<std::string, NameId, std::less<>>;
+
+/// What the text alone says of a declaration.
+struct NameFacts {
+  enum class Sort {
+    value,  // Or an array or a region.
+    direction,
+    edge,      // The `d` of `[d in R]`, if that also names a direction. Then it declares nothing.
+    function,  // Or anything else that is surely called.
+    generic,
+    untyped,  // A parameter that each call decides.
+  };
+  std::string text;
+  Span span;
+  Sort sort = Sort::value;
+  const Module* module = nullptr;              // If it is at the top level.
+  const syntax::Function* function = nullptr;  // If it names one that is written there.
+  std::optional<NameId> whole;                 // If the checker has derived it: `m` for `m.vp`.
+};
 
 /// A name that a function takes from the braces around it.
 struct Capture {
   std::string name;
   Symbol symbol;
   bool is_stored = false;
+  NameId id;
 };
 
 struct Module {
   syntax::Block syntax;
-  Scope scope;
+  Spellings spellings;  // Of its top level.
   /// Direct or not. Earlier ones hide later ones: the user's files come before the library, and
   /// each before those that it imports.
   std::vector<Module*> imports;
   std::set<const Module*> direct_imports;
   std::map<std::string, Module*, std::less<>> aliases;  // From `import ... as`.
-  /// What each name that is not local was first found to mean, by its text and its offset.
-  std::map<std::pair<std::string, std::uint32_t>, const Symbol*> first_meanings;
+
   bool is_library = false;
 };
 

@@ -14,12 +14,14 @@
 #include "front/check/early_reads.h"
 #include "front/check/excerpts.h"
 #include "front/check/facts.h"
+#include "front/check/field_indices.h"
 #include "front/check/groups.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/operators.h"
 #include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
+#include "front/check/shared_tuples.h"
 #include "front/check/slices.h"
 #include "front/check/texts.h"
 #include "front/check/types.h"
@@ -80,13 +82,12 @@ bool names_part_of_element(const Context& context, const Group& group, const std
 }
 
 Entity check_field(Context& context, const Syntax& written) {
-  const std::size_t turns = turns_taken(context);
   Entity whole = check_entity(context, written.operands[0]);
   if (const Group* group = std::get_if<Group>(&whole);
       group && !names_part_of_element(context, *group, written.text))
     return member_of(context, *group, written);
   Expr tuple = value_of(context, std::move(whole), written.operands[0].span);
-  if (turns_taken(context) > turns) refuse_part_of_formula(context, written.text, written.span);
+  refuse_part_of_formula(context, written.operands[0], written.text, written.span);
   const auto& names = tuple.type.field_names;
   const std::size_t count = tuple.type.kind == Type::Kind::tuple ? tuple.type.fields.size() : 0;
   std::size_t field =
@@ -125,11 +126,9 @@ Expr subscript_value(Context& context, Expr value, Expr subscript) {
 
 Expr check_subscript(Context& context, const Syntax& written) {
   const Syntax& bracket = written.operands[1];
-  const std::size_t turns = turns_taken(context);
   Entity base = check_entity(context, written.operands[0]);
-  const bool is_group = std::holds_alternative<Group>(base),
-             is_by_field = turns_taken(context) > turns;
-  base = in_turn(context, std::move(base), written.operands[0].span);
+  const bool is_group = std::holds_alternative<Group>(base);
+  base = one_field(context, std::move(base), written.operands[0].span);
   if (std::holds_alternative<ReductionName>(base))
     throw Mistake("argument-count", written.span, "this reduction has no input")
         .help("as in `sum[Grid](x)`");
@@ -145,12 +144,12 @@ Expr check_subscript(Context& context, const Syntax& written) {
   if (array) return read_view(context, *array, std::move(subscripts), written.span);
   Expr value = std::get<Expr>(std::move(base));
   if (is_group && value.type.is_scalar() && subscripts.size() == 1 &&
-      subscripts[0].op == Op::variable &&
-      follows_index(subscripts[0], context.names.pass->own_indices))
+      subscripts[0].op == Op::variable && tie_of(context, subscripts[0]))
     return value;  // A number among the fields is its own only element.
-  if (is_by_field && !subscripts.empty() && integer_literal(subscripts[0]) &&
+  if (!is_group && !subscripts.empty() && integer_literal(subscripts[0]) &&
       (value.type.kind == Type::Kind::tuple || !find_free_index(context, value)))
-    refuse_part_of_formula(context, std::to_string(*integer_literal(subscripts[0])), written.span);
+    refuse_part_of_formula(context, written.operands[0],
+                           std::to_string(*integer_literal(subscripts[0])), written.span);
   for (Expr& subscript : subscripts)
     value = subscript_value(context, std::move(value), std::move(subscript));
   return value;
@@ -262,15 +261,14 @@ Entity dispatch(Context& context, const Syntax& written) {
 
 /// What a name or a call stands for has its type, however plainly its value was written.
 bool keeps_its_type(const Context& context, const Syntax& written) {
-  return written.kind == Kind::name ? !is_builtin(context, written.text)
-                                    : written.kind == Kind::call;
+  return written.kind == Kind::name ? !is_builtin(context, written) : written.kind == Kind::call;
 }
 
 }  // namespace
 
 Expr check_operation(Context& context, Operator op, std::span<const Syntax> operands, Span span) {
-  Operand left = check_operand(context, [&] { return check_value(context, operands[0]); });
-  Operand right = check_operand(context, [&] { return check_value(context, operands[1]); });
+  Operand left{&operands[0], check_value(context, operands[0])};
+  Operand right{&operands[1], check_value(context, operands[1])};
   share_out(context, left, right);
   share_out(context, right, left);
   refuse_list(left.value, "be an operand");
@@ -279,14 +277,21 @@ Expr check_operation(Context& context, Operator op, std::span<const Syntax> oper
 
 Entity check_entity(Context& context, const Syntax& written) {
   const auto depth = deeper(context, written.span);
-  const std::size_t emitted = context.out->size(), turns = turns_taken(context);
+  const std::size_t emitted = context.out->size();
   Entity entity = check_unambiguous(context, written, dispatch);
   postpone_early_reads(context, emitted);
+  if (Group* group = std::get_if<Group>(&entity)) {
+    group->source = &written;
+    group->field.reset();
+    if (written.expansion && written.expansion->part.takes != PartType::Takes::nothing)
+      group->field = written.expansion->field->number;
+  }
   Expr* value = std::get_if<Expr>(&entity);
   if (!value) return entity;
-  if (written.kind == Kind::call && value->type.kind == Type::Kind::tuple &&
-      turns_taken(context) > turns)
-    context.names.pass->shape->has_made_tuples = true;
+  if (FormulaType* type = context.names.typing; type && type->shape && written.kind == Kind::call &&
+                                                value->type.kind == Type::Kind::tuple &&
+                                                field_of(context, written))
+    type->shape->has_made_tuples = true;
   if (keeps_its_type(context, written))
     *value = with_source(std::move(*value), Expr::Source::named);
   if (value->op != Op::within && value->op != Op::nonzero) value->span = written.span;
@@ -297,7 +302,7 @@ Entity check_entity(Context& context, const Syntax& written) {
 }
 
 Expr value_of(Context& context, Entity entity, Span span) {
-  entity = in_turn(context, std::move(entity), span);
+  entity = one_field(context, std::move(entity), span);
   if (Expr* value = std::get_if<Expr>(&entity)) return std::move(*value);
   if (const ArrayView* array = std::get_if<ArrayView>(&entity))
     return read_view(context, *array, implicit_subscripts(context, *array, span), span);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "front/check/field_indices.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {
@@ -78,6 +79,7 @@ VariableId new_variable(Context& context, const syntax::Name& name, Type type, O
   }
   if (origin == Origin::launch && type.is_integer())
     if (const auto set = setting_of(context, name.text)) facts.at_launch = set;
+  facts.tie = tie_of_new(context, origin, value);
   context.variables.add(std::move(facts));
   return context.program.variables.add({name.text, std::move(type), name.span});
 }
@@ -125,6 +127,13 @@ const Expr* find_free_index(const Context& context, const Expr& expr,
     if (!found) found = find_free_index(context, child, allowed);
   });
   return found;
+}
+
+bool follows_index(const Expr& value, std::span<const VariableId> indices) {
+  if (value.op == Op::variable) return std::ranges::count(indices, VariableId(value.id)) > 0;
+  return value.op != Op::element && std::ranges::any_of(value.operands, [&](const Expr& part) {
+           return follows_index(part, indices);
+         });
 }
 
 ValueNumbers value_numbers(Context& context, const Expr& expr) {

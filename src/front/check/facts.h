@@ -29,6 +29,9 @@ bool is_fixed_at_top(const Context& context, const Expr& expr);
 const Expr* find_free_index(const Context& context, const Expr& expr,
                             std::vector<VariableId> allowed = {});
 
+/// Whether the value follows one of these indices, other than through the elements that it reads.
+bool follows_index(const Expr& value, std::span<const VariableId> indices);
+
 ValueNumbers value_numbers(Context& context, const Expr& expr);
 std::optional<Bounds> bounds_of(const Context& context, const Expr& value);
 

@@ -7,6 +7,7 @@
 #include "front/check/groups.h"
 #include "front/check/inlining.h"
 #include "front/check/places.h"
+#include "front/check/shared_tuples.h"
 #include "front/check/statements.h"
 
 namespace tessel::check {
@@ -45,10 +46,11 @@ FieldStore check_field_store(Context& context, const syntax::Assign& statement) 
   // Without a prefix, the statement runs over the target's region if the target is a whole array.
   std::optional<Pushed<Domain>> domain;
   if (context.domains.empty()) domain.emplace(context.domains);
-  Operand target = check_operand(context, [&] { return check_place(context, statement.target); });
+  Operand target{&statement.target, check_place(context, statement.target)};
   if (domain && !(*domain)->region) domain.reset();
-  Operand value = check_operand(context, [&] { return check_value(context, statement.value); });
-  if (context.names.pass->shape && target.varies == Operand::Varies::not_by_field)
+  Operand value{&statement.value, check_value(context, statement.value)};
+  if (const FormulaType* type = context.names.typing;
+      type && type->shape && !field_of(context, statement.target))
     refuse_target_without_fields(statement);
   share_out(context, value, target);
   return {std::move(target.value), std::move(value.value),

@@ -12,7 +12,7 @@ struct FieldStore {
   bool is_to_number = false;     // Its prefix stands for a field that is no array.
 };
 
-/// Checks `statement`, whose target is not a tuple, for the field whose turn it is.
+/// Checks the `statement` of one field. Its target is not a tuple.
 FieldStore check_field_store(Context& context, const syntax::Assign& statement);
 void emit_field_stores(Context& context, const syntax::Assign& statement,
                        std::vector<FieldStore> stores, Span span);

@@ -77,7 +77,7 @@ Entity receive(Context& context, tree::Function& function, const syntax::Paramet
 std::vector<Entity> receive_hidden(Context& context, tree::Function& function,
                                    const CallBinding& binding) {
   std::vector<Entity> received;
-  for (const auto& [name, symbol, is_stored] : binding.captured) {
+  for (const auto& [name, symbol, is_stored, id] : binding.captured) {
     received.push_back(receive(context, function, {.name = {name, symbol.span}, .inout = is_stored},
                                symbol.entity));
     const auto* view = std::get_if<ArrayView>(&received.back());
@@ -103,13 +103,13 @@ void declare_parameters(Context& context, tree::Function& function, const syntax
   for (const CallBinding::RegionSource& source : binding.regions) {
     const Expr whole = region_of(context, std::get<ArrayView>(received[source.parameter])).box;
     const int rank = std::reduce(source.factors.begin(), source.factors.end());
-    scope[source.name].entity = own_region(
-        context, source.name,
-        define(context, {source.name, written.name.span}, axes(whole, source.first, rank)),
+    scope[source.name.id()].entity = own_region(
+        context, source.name.text,
+        define(context, {source.name.text, written.name.span}, axes(whole, source.first, rank)),
         source.factors);
-    if (keeps_names(binding, written, source.name))
-      std::get<Region>(scope[source.name].entity).names =
-          std::get<Region>(binding.generics.at(source.name).entity).names;
+    if (keeps_names(binding, written, source.name.id()))
+      std::get<Region>(scope[source.name.id()].entity).names =
+          std::get<Region>(binding.generics.at(source.name.id()).entity).names;
   }
   join_split_names(context, written, scope);
   for (std::size_t i = 0; i < received.size(); ++i) {
@@ -177,6 +177,7 @@ void check_instance(Context& context, FunctionName function, CallBinding binding
   Temporarily domains(context.domains, {});
   Temporarily sizes(context.sizes_may_be_unknown, false);
   tree::Function checked{written.name.text, written.name.span};
+  const Temporarily tie(context.names.tie, function.tie);
   const std::vector<Entity> hidden = receive_hidden(context, checked, binding);
   receive_captures(context, function.captures, binding, hidden);
   Temporarily names(context.names, names_around(function));
@@ -191,7 +192,7 @@ void check_instance(Context& context, FunctionName function, CallBinding binding
       inouts.push_back(*value);
   for (const syntax::Parameter& parameter : written.parameters)
     if (is_inout_value(parameter))
-      inouts.push_back(std::get<Expr>(context.names.scopes.back().at(parameter.name.text).entity));
+      inouts.push_back(std::get<Expr>(context.names.scopes.back().at(parameter.name.id()).entity));
   auto gives_value = [&] {
     const Result result = instance.result.value_or(Result{});
     return result.rank == 0 && (result.type || !inouts.empty());

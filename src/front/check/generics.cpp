@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "front/check/conversions.h"
+#include "front/check/names.h"
 #include "front/check/regions.h"
 
 namespace tessel::check {
@@ -10,7 +11,7 @@ namespace {
 
 using Kind = syntax::TypeExpr::Kind;
 
-using Samples = std::map<std::string, Expr>;  // For each generic, the widest so far.
+using Samples = std::map<NameId, Expr>;  // For each generic, the widest so far.
 
 /// What an argument's type is a sample of.
 enum class Given { value, array, inout_array };
@@ -22,11 +23,11 @@ class Deduction {
 
   void from_type(const syntax::TypeExpr& pattern, const Expr& sample, Given given) {
     const Type& type = sample.type;
-    if (pattern.kind == Kind::name && is_open(pattern.name))
-      return offer(pattern.name, sample, given);
+    if (pattern.kind == Kind::name && is_open(pattern.meanings))
+      return offer(pattern.meanings.front(), sample, given);
     const bool small = pattern.kind == Kind::small && type.kind == Type::Kind::small;
-    if (small && pattern.extent->kind == Syntax::Kind::name && is_open(pattern.extent->text)) {
-      decide(pattern.extent->text, integer(type.length));
+    if (small && is_open(pattern.extent->meanings)) {
+      decide(pattern.extent->meanings.front(), integer(type.length));
       context_.lengths_may_vary = true;
     }
     if (small || (pattern.kind == Kind::tuple && type.kind == Type::Kind::tuple &&
@@ -43,8 +44,9 @@ class Deduction {
       if (!is_open_region(bracket.operands[i])) continue;
       Region part = part_of(region, first, ranks[i]);
       part.names = names_of(region, first, ranks[i]);
-      decide(bracket.operands[i].text, part);
-      binding_.regions.push_back({bracket.operands[i].text, parameter, first, factors_of(part)});
+      const syntax::Name generic = name_of(bracket.operands[i]);
+      decide(generic.id(), part);
+      binding_.regions.push_back({generic, parameter, first, factors_of(part)});
     }
   }
 
@@ -60,8 +62,8 @@ class Deduction {
         decide(name, array.type);
     for (const auto& [name, sample] : of_all_) decide(name, sample.type);
     for (const syntax::Name& generic : signature_.generics) {
-      if (trial) decide(generic.text, Type::real());
-      if (is_open(generic.text))
+      if (trial) decide(generic.id(), Type::real());
+      if (is_open(generic.meanings))
         throw Mistake("undecided-generic", use, "the arguments do not say what `{}` is",
                       generic.text)
             .see(generic.span, "declared here")
@@ -72,19 +74,17 @@ class Deduction {
   }
 
  private:
-  bool is_open(const std::string& name) const {
-    return std::ranges::count(signature_.generics, name, &syntax::Name::text) &&
-           !binding_.generics.contains(name);
+  bool is_open(const syntax::Meanings& name) const {
+    return !name.empty() && !binding_.generics.contains(name.front()) &&
+           std::ranges::count(signature_.generics, name.front(), &syntax::Name::id);
   }
-  bool is_open_region(const Syntax& item) const {
-    return item.kind == Syntax::Kind::name && is_open(item.text);
-  }
-  void decide(const std::string& name, Entity entity) {
+  bool is_open_region(const Syntax& item) const { return is_open(item.meanings); }
+  void decide(NameId name, Entity entity) {
     binding_.generics.try_emplace(name, Symbol{std::move(entity), signature_.name.span});
   }
 
   /// An `inout` array decides a type outright. Other arguments meet as they would in a sum.
-  void offer(const std::string& name, const Expr& value, Given given) {
+  void offer(NameId name, const Expr& value, Given given) {
     if (given == Given::inout_array) return decide(name, value.type);
     auto add_to = [&](Samples& samples) {
       Expr& widest = samples.try_emplace(name, value).first->second;

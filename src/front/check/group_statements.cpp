@@ -93,29 +93,14 @@ void for_each_part(Context& context, const Syntax& pattern, const Entity& entity
         member_of(context, *group, {Syntax::Kind::field, pattern.span, std::to_string(i)}), visit);
 }
 
-/// Lets an ordinary statement take `entity` as its value, by a name that no program has.
-class Passed {
- public:
-  Passed(Context& context, const Entity& entity, Span span)
-      : name{Syntax::Kind::name, span, "this field"}, scope_(context.names.innermost()) {
-    scope_[name.text] = {entity, span};
-  }
-  ~Passed() { scope_[name.text] = {}; }
-  Passed(const Passed&) = delete;
-
-  const Syntax name;
-
- private:
-  Scope& scope_;
-};
-
 void bind_pattern(Context& context, const Syntax& pattern, const Group& group, Kind kind) {
   for_each_part(context, pattern, group, [&](const Syntax& part, const Entity& entity) {
     if (part.kind == Syntax::Kind::tuple)
-      return check_declare(
-          context,
-          {.kind = kind, .pattern = part, .value = Passed(context, entity, part.span).name},
-          part.span);
+      return check_declare(context,
+                           {.kind = kind,
+                            .pattern = part,
+                            .value = Passed(context, entity, part.span, "this field").name},
+                           part.span);
     rename(context, entity, name_of(part));
     declare(context, name_of(part), entity);
   });
@@ -207,7 +192,9 @@ bool assign_from_group(Context& context, const syntax::Assign& statement, Span s
             is_value(part) && std::get<Expr>(part.entity).op == Op::literal)
           return check_assign(context, {target, statement.op, parts[i]}, span);
       }
-    check_assign(context, {target, statement.op, Passed(context, entity, value.span).name}, span);
+    check_assign(context,
+                 {target, statement.op, Passed(context, entity, value.span, "this field").name},
+                 span);
   });
   return true;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "front/check/field_indices.h"
 #include "front/check/names.h"
 #include "front/check/regions.h"
 #include "front/check/types.h"
@@ -11,57 +12,34 @@ namespace {
 
 using Kind = syntax::TypeExpr::Kind;
 
-/// A record's fields are written with the names of its file's top level, which may be hidden or
-/// unknown here. So they are qualified by an alias for that file, which no program could write.
 std::optional<WrittenFields> fields_of_record(Context& context, RecordName record) {
-  std::optional<WrittenFields> fields;
-  {
-    const Temporarily names(context.names, {record.module});
-    fields = written_fields(context, record.syntax->fields);
-  }
-  if (!fields) return std::nullopt;
-  fields->shape.record = record.syntax->name.text;
-  const std::string alias = std::to_string(record.syntax->name.span.file.value);
-  context.file_aliases[alias] = record.module;
-  for (syntax::TypeExpr& type : fields->types)
-    rename_in(type, [&](std::string& name) { name = fmt::format("{}.{}", alias, name); });
+  const Temporarily names(context.names, {record.module});
+  std::optional<WrittenFields> fields = written_fields(context, record.syntax->fields);
+  if (fields) fields->shape.record = record.syntax->name.text;
   return fields;
 }
 
-FieldType check_field_type(Context& context, const syntax::TypeExpr& type) {
+/// With a `formula`, the type is that of its `field`.
+FieldType check_field_type(Context& context, const syntax::TypeExpr& type,
+                           const FormulaType& formula = {}, std::size_t field = 0) {
   if (type.kind != Kind::array) return {check_type(context, type)};
   const Region region = settle(context, check_extent(context, *type.extent), type.span);
   box_of(region, type.extent->span);
   const Type element = check_type(context, type.parts[0]);
-  if (context.names.pass && context.names.pass->is_at_number)
+  if (formula.numbers.contains(field))
     return is_point(context, region) ? FieldType{element} : FieldType{element, region};
   return {element, region, check_border(context, type, element), type.storage};
 }
 
 }  // namespace
 
-void rename_in(Syntax& written, const std::function<void(std::string&)>& rename) {
-  if (written.kind == Syntax::Kind::name) rename(written.text);
-  for (Syntax& part : written.operands) rename_in(part, rename);
-}
-
-void rename_in(syntax::TypeExpr& type, const std::function<void(std::string&)>& rename) {
-  if (type.kind == Kind::name) rename(type.name);
-  for (syntax::TypeExpr& part : type.parts) rename_in(part, rename);
-  if (type.extent) rename_in(*type.extent, rename);
-  if (type.border)
-    rename_in(*type.border, [&](std::string& name) {
-      if (name != "clamp" && name != "wrap" && name != "reflect" && name != "like") rename(name);
-    });
-}
-
 std::optional<WrittenFields> written_fields(Context& context, const syntax::TypeExpr& type) {
   const auto depth = deeper(context, type.span);
   if (type.kind == Kind::name) {
-    const Symbol* symbol = find_symbol(context, type.name, NameKind::type);
+    const Symbol* symbol = find_symbol(context, name_of(type), NameKind::type);
     if (!symbol || !std::holds_alternative<RecordName>(symbol->entity)) return std::nullopt;
     const auto* record =
-        std::get_if<RecordName>(&look_up(context, {type.name, type.span}, NameKind::type).entity);
+        std::get_if<RecordName>(&look_up(context, name_of(type), NameKind::type).entity);
     return record ? fields_of_record(context, *record) : std::nullopt;
   }
   if (type.kind != Kind::tuple) return std::nullopt;
@@ -88,15 +66,18 @@ std::optional<GroupType> check_group_type(Context& context, const syntax::TypeEx
   const Temporarily domains(context.domains, {});
   GroupType group;
   if (type.kind == Kind::array && names_several_regions(context, *type.extent)) {
-    const auto shape =
-        for_each_field(context, [&] { group.fields.push_back(check_field_type(context, type)); });
-    if (!shape) return std::nullopt;
-    group.shape = *shape;
+    FormulaType formula;
+    group.fields = check_each_field(context, type, formula,
+                                    [&](const syntax::TypeExpr& one, std::size_t field) {
+                                      return check_field_type(context, one, formula, field);
+                                    });
+    if (!formula.shape) return std::nullopt;
+    group.shape = *formula.shape;
     return group;
   }
   const auto written = written_fields(context, type);
   if (!written) return std::nullopt;
-  const Temporarily no_fields(context.names.pass, nullptr);
+  const Temporarily no_fields(context.names.typing, nullptr);
   group.shape = written->shape;
   for (const syntax::TypeExpr& field : written->types) {
     group.fields.push_back(check_field_type(context, field));

@@ -7,14 +7,10 @@ namespace tessel::check {
 
 struct WrittenFields {
   Shape shape;
-  std::vector<syntax::TypeExpr> types;  // Their names mean the same where `context` has got to.
+  std::vector<syntax::TypeExpr> types;
 };
 /// Nothing, unless `type` is a tuple or a record with an array in it.
 std::optional<WrittenFields> written_fields(Context& context, const syntax::TypeExpr& type);
-
-/// Calls `rename` on each name in the type.
-void rename_in(syntax::TypeExpr& type, const std::function<void(std::string&)>& rename);
-void rename_in(Syntax& written, const std::function<void(std::string&)>& rename);
 
 struct FieldType {
   Type type;                     // Of the value or the elements.

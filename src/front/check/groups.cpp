@@ -161,4 +161,10 @@ Entity computed(Context& context, const ArrayExpr& field) {
   return ArrayView{array};
 }
 
+Region point_region() { return Region::whole(range(integer(0), integer(1))); }
+
+bool is_point(Context& context, const Region& region) {
+  return value_numbers(context, region.box) == value_numbers(context, point_region().box);
+}
+
 }  // namespace tessel::check

@@ -1,13 +1,12 @@
 // Tuples and records that hold distributed arrays. The checked tree has none: a group is only a way
 // of naming several arrays and values at once. These are its fields, counted through any nesting.
-//
-// A formula with groups in it is checked once for each field, in a FieldPass. In each turn, a group
-// stands for its field of that number. So `[R] x += a * p` is one store for each field of `x`.
+// See formulas.h for what a formula of groups means.
 #pragma once
 
 #include <functional>
 
 #include "front/check/arrays.h"
+#include "front/check/formulas.h"
 
 namespace tessel::check {
 
@@ -24,7 +23,6 @@ Group make_group(Shape shape, std::vector<ArrayExpr> fields);
 /// The same; but if all the fields are values, a plain tuple.
 Entity join(Shape shape, std::vector<ArrayExpr> fields);
 
-std::size_t count_fields(const Shape& shape);
 /// What follows a group's name in that of each field: ".vp", ".0.1".
 std::vector<std::string> suffixes_of(const Shape& shape);
 std::string shape_key(const Shape& shape);
@@ -47,52 +45,9 @@ Entity member_of(Context& context, const Group& group, const Syntax& written);
 /// A formula keeps the indices that it was checked with, so elsewhere it is read from an array.
 Entity computed(Context& context, const ArrayExpr& field);
 
-// field_turns.cpp
-
-/// Runs `check`. If that meets a group, runs it again for each further field, and gives the shape.
-std::optional<Shape> for_each_field(Context& context, const std::function<void()>& check,
-                                    FieldPass pass = {});
-/// A group stands for the field whose turn it is. Anything else stands for itself.
-Entity in_turn(Context& context, Entity entity, Span span);
-/// The same where only a region is wanted. A field that is a number gives `point_region`.
-Entity region_in_turn(Context& context, Entity entity, Span span);
 /// A number among a group's fields counts as one element, at the index 0.
 Region point_region();
 bool is_point(Context& context, const Region& region);
-/// How often `in_turn` has met a group. If this grows, what was checked differs by field.
-inline std::size_t turns_taken(const Context& context) {
-  return context.names.pass ? context.names.pass->turns_taken : 0;
-}
-/// Whether the formula must mean for each field what it would for one array.
-inline bool is_for_one_array(const FieldPass& pass) {
-  return pass.kind == FieldPass::Kind::regions || (pass.shape && pass.shape->is_generic);
-}
-
-/// One side of an operator or an assignment.
-struct Operand {
-  enum class Varies { not_by_field, with_region, with_field };
-  Expr value;
-  Varies varies;
-};
-Operand check_operand(Context& context, const std::function<Expr()>& check);
-/// If `operand` is a plain tuple beside a group, as in `model * (1, 0.5)`, leaves the field's own
-/// part of it.
-void share_out(const Context& context, Operand& operand, const Operand& other);
-
-/// What `check` makes of a call or a tuple. One that is the same for all fields is made only once.
-Entity once_for_all_fields(Context& context, const Syntax& written,
-                           const std::function<Entity()>& check);
-/// What was made for `written` has ended with the `branch` that it stands in.
-void forget_results(Context& context, const Syntax& written, const tree::Block& branch);
-/// Whether the bracket has a region of each field, as with a generic whose array is a group.
-bool names_several_regions(Context& context, const Syntax& bracket);
-/// Whether the value follows one of these indices, other than through the elements that it reads.
-bool follows_index(const Expr& value, std::span<const VariableId> indices);
-
-/// Whether `check` finds no mistake. It leaves no trace.
-bool would_pass(Context& context, const std::function<void()>& check);
-/// Runs `check`, and undoes all that it did if it gives false.
-bool keep_if(Context& context, const std::function<bool()>& check);
 
 // tuples.cpp
 
@@ -108,6 +63,6 @@ ArrayExpr check_parts(Context& context, const Syntax& written);
 Entity check_tuple_or_group(Context& context, const Syntax& written,
                             const std::function<Expr()>& plain);
 /// Until the result ends, tuples are values whatever they are made of, as in a subscript.
-[[nodiscard]] std::optional<Temporarily<FieldPass::Tuples>> wanting_elements(Context& context);
+[[nodiscard]] std::optional<Temporarily<FormulaType::Tuples>> wanting_elements(Context& context);
 
 }  // namespace tessel::check

@@ -79,7 +79,7 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
   Temporarily inlined(context.routine.is_inlined, true);
   Temporarily domains(context.domains, {});
   for (const syntax::Parameter& parameter : function.parameters)
-    if (const auto symbol = context.names.scopes.back().find(parameter.name.text);
+    if (const auto symbol = context.names.scopes.back().find(parameter.name.id());
         symbol != context.names.scopes.back().end())
       if (Expr* value = std::get_if<Expr>(&symbol->second.entity))
         *value =

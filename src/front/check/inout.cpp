@@ -75,9 +75,7 @@ bool changes_values(const Context& context, const Syntax& call) {
   const auto stores = [&](const Syntax& operand) {
     const Syntax& written = operand.kind == Syntax::Kind::named ? operand.operands[0] : operand;
     if (written.function) return stores_to_captured_value(enclose(context, *written.function));
-    const Symbol* symbol = written.kind == Syntax::Kind::name
-                               ? find_symbol(context, written.text, NameKind::callable)
-                               : nullptr;
+    const Symbol* symbol = find_symbol(context, name_of(written), NameKind::callable);
     const auto* named = symbol ? std::get_if<FunctionName>(&symbol->entity) : nullptr;
     return named && stores_to_captured_value(*named);
   };

@@ -6,6 +6,7 @@
 #include "front/check/each.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/field_indices.h"
 #include "front/check/independent_loops.h"
 #include "front/check/names.h"
 #include "front/check/reduction_uses.h"
@@ -30,6 +31,7 @@ tree::Loop::Counter declare_counter(Context& context, const syntax::Loop::Counte
                                     Expr range) {
   const VariableId counter =
       new_variable(context, written.name, Type::integer(), Origin::counter, &range);
+  tie_to_region(context, counter, written.range, 0);
   declare(context, written.name, read_variable(context, counter));
   return {counter, std::move(range), written.reverse};
 }
@@ -86,7 +88,7 @@ bool check_uniform_loop(Context& context, const syntax::Loop& written, Span span
       Expr range = note(as_range(context, std::move(over), counter->range.span), "a loop's range");
       loop.counter = declare_counter(context, *counter, std::move(range));
     });
-    scope->try_emplace(counter->name.text);
+    scope->try_emplace(counter->name.id());
   }
   if (has_condition(written))
     loop.prelude = collect(context, [&] {

@@ -10,6 +10,7 @@
 #include "front/check/group_types.h"
 #include "front/check/names.h"
 #include "front/check/reductions.h"
+#include "front/check/resolve.h"
 #include "front/check/statements.h"
 #include "front/check/types.h"
 #include "front/syntax/parse.h"
@@ -110,6 +111,7 @@ class Loader {
         !source.library || !std::ranges::count(kPreludes, fs::path(source.name).stem().string());
     source.text = with_line_feeds(std::move(source.text));
     const FileId file = context_.program.sources.add(std::move(source));
+    context_.modules_by_file[file] = &module;
     module.syntax = syntax::parse(context_.program.sources, file, context_.diagnostics);
     for (const syntax::Stmt& statement : module.syntax) {
       if (const auto* node = std::get_if<syntax::Import>(&statement.node))
@@ -188,12 +190,14 @@ void for_each_definition(Context& context, Module& module, Visit visit) {
 
 std::vector<Module*> parse_modules(Context& context, SourceFile main,
                                    std::span<const SourceFile> kept) {
+  declare_builtins(context);
   Loader loader(context, kept);
   loader.load(std::move(main), {});
   return loader.order;
 }
 
 void check_module(Context& context, Module& module) {
+  resolve_names(context, module);
   for_each_definition(context, module, [&](const syntax::Name& name, Entity entity) {
     declare(context, name, std::move(entity));
   });
@@ -211,8 +215,7 @@ void check_unused(Context& context, Module& module) {
   if (module.syntax.empty() || context.program.sources[module.syntax[0].span.file].library) return;
   auto check = Overloaded{
       [&](const syntax::Name& name, RecordName record) {
-        if (!check_group_type(context, {.span = name.span, .name = name.text}))
-          check_record(context, record);
+        if (!check_group_type(context, as_type(name))) check_record(context, record);
       },
       [&](const syntax::Name&, ReductionName reduction) {
         if (!is_used(context.reductions, reduction.syntax)) check_unused(context, reduction);

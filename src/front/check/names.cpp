@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <ranges>
 
 #include "base/overloaded.h"
 #include "front/check/builtins.h"
@@ -10,108 +11,57 @@
 namespace tessel::check {
 namespace {
 
-const Scope& builtin_scope() {
-  static const Scope scope = [] {
-    Scope all;
-    using enum Type::Kind;
-    for (Type::Kind kind : {boolean, i32, i64, f32, f64, c64, c128, string})
-      all[to_string(Type{kind})] = {Type{kind}};
-    all["strings"] = {Type::strings()};
-    all["inf"] = {real(INFINITY)};
-    all["nan"] = {real(NAN)};
-    all["pi"] = {real(std::numbers::pi)};
-    for (const std::string& name : builtin_names()) all[name] = {BuiltinName{name}};
-    return all;
-  }();
-  return scope;
+const Symbol* find_in(const Scope& scope, NameId id) {
+  const auto found = scope.find(id);
+  return found == scope.end() ? nullptr : &found->second;
 }
 
-std::vector<const Scope*> visible_scopes(const Names& names) {
-  std::vector<const Scope*> scopes;
-  for (auto scope = names.scopes.rbegin(); scope != names.scopes.rend(); ++scope)
-    scopes.push_back(&*scope);
-  scopes.push_back(&names.module->scope);
-  for (const Module* module : names.module->imports) scopes.push_back(&module->scope);
-  scopes.push_back(&builtin_scope());
-  return scopes;
-}
-
-bool suits(const Entity& entity, NameKind wanted) {
-  return match(
-      entity, [&](const Broken&) { return true; }, [&](const Type&) { return true; },
-      [&](const RecordName&) { return true; },
-      [&](const Expr&) { return wanted == NameKind::anything; },
-      [&](const ArrayView&) { return wanted == NameKind::anything; },
-      [&](const Group&) { return wanted == NameKind::anything; },
-      [&](const Region&) { return wanted == NameKind::anything; },
-      [&](const auto&) { return wanted != NameKind::type; });
-}
-
-const Symbol* find_in(const Scope& scope, std::string_view name, NameKind wanted) {
-  const auto found = scope.find(name);
-  return found != scope.end() && suits(found->second.entity, wanted) ? &found->second : nullptr;
-}
-
-/// For `alias.name`: the file that is imported under that alias, and the name.
-std::pair<Module*, std::string_view> split_qualified(const Context& context, const Names& names,
-                                                     std::string_view name) {
-  const std::size_t dot = name.find('.');
-  for (const auto* aliases : {&std::as_const(names.module->aliases), &context.file_aliases})
-    if (const auto alias = aliases->find(name.substr(0, dot));
-        dot != name.npos && alias != aliases->end())
-      return {alias->second, name.substr(dot + 1)};
-  return {nullptr, name};
-}
-
-const Symbol* find_among(const Context& context, const Names& names, std::string_view name,
-                         NameKind wanted) {
-  for (const Scope* scope : visible_scopes(names)) {
-    if (scope == &names.module->scope && names.outer)
-      for (auto [meaning, end] = names.outer->equal_range(name); meaning != end; ++meaning)
-        if (suits(meaning->second->entity, wanted)) return meaning->second;
-    if (const Symbol* found = find_in(*scope, name, wanted)) return found;
-  }
-  const auto [module, rest] = split_qualified(context, names, name);
-  return module ? find_among(context, {module}, rest, wanted) : nullptr;
+/// Whether a declaration that has no value yet could turn out to be of the wanted kind.
+bool may_suit(NameFacts::Sort sort, NameKind wanted) {
+  using enum NameFacts::Sort;
+  return sort != edge && (wanted == NameKind::anything || sort == generic ||
+                          (sort == function && wanted == NameKind::callable));
 }
 
 /// Throws if `found` comes from an imported file of the user's, and might as well from another.
 /// A file hides the names of those that are imported only through it.
 void require_one_import(const Context& context, const syntax::Name& name, NameKind wanted,
-                        const Symbol& found) {
-  const Module& importer = *context.names.module;
-  const Module* source = nullptr;
-  for (const Module* module : importer.imports) {
-    const Symbol* symbol = module->is_library ? nullptr : find_in(module->scope, name.text, wanted);
-    if (symbol == &found) source = module;
-    if (!source || !symbol || symbol == &found) continue;
-    if (std::ranges::count(source->imports, module) && !importer.direct_imports.contains(module))
+                        NameId found) {
+  const Module& importer = *context.modules_by_file.at(name.span.file);
+  const NameFacts& facts = context.name_facts[found];
+  const bool is_qualified = facts.text != name.text;
+  if (facts.module == &importer || facts.module->is_library || is_qualified) return;
+  for (const NameId other : name.meanings) {
+    const Module* module = context.name_facts[other].module;
+    const Symbol* symbol = find_in(context.top_level, other);
+    if (other == found || !symbol || module == &importer || module->is_library ||
+        !suits(symbol->entity, wanted))
+      continue;
+    if (std::ranges::count(facts.module->imports, module) &&
+        !importer.direct_imports.contains(module))
       continue;
     throw Mistake("ambiguous-name", name.span, "two imported files declare `{}`", name.text)
-        .see(found.span, "one declaration")
+        .see(facts.span, "one declaration")
         .see(symbol->span, "the other")
         .help("rename one of them, or write `import \"file.tsl\" as other` and `other." +
               name.text + "`");
   }
 }
 
-/// A function is checked again for each way of calling it. Its names keep their first meanings,
-/// though its file may since have hidden an imported one.
-const Symbol* first_meaning(const Names& names, const syntax::Name& name, NameKind wanted,
-                            const Symbol* found) {
-  for (const Scope& scope : names.scopes)
-    if (find_in(scope, name.text, wanted)) return found;
-  const Symbol* first =
-      names.module->first_meanings.try_emplace({name.text, name.span.begin}, found).first->second;
-  return suits(first->entity, wanted) ? first : found;
-}
-
-const Syntax* declaration_at_top(const Module& module, std::string_view name) {
-  for (const syntax::Stmt& statement : module.syntax)
-    if (const auto* declare = std::get_if<syntax::Declare>(&statement.node))
-      for (const Syntax* pattern : declare->patterns())
-        if (pattern->text == name) return pattern;
-  return nullptr;
+/// The spellings of all that could stand in the place of an unknown name.
+std::vector<std::string> known_names(const Context& context, const Names& names, NameKind wanted) {
+  std::vector<std::string> all;
+  const auto add = [&](NameId id, const Symbol* symbol) {
+    if (symbol && suits(symbol->entity, wanted)) all.push_back(context.name_facts[id].text);
+  };
+  for (const Scope& scope : std::views::reverse(names.scopes))
+    for (const auto& [id, symbol] : scope) add(id, &symbol);
+  std::vector<const Module*> modules{names.module};
+  modules.insert(modules.end(), names.module->imports.begin(), names.module->imports.end());
+  modules.push_back(&context.builtins);
+  for (const Module* module : modules)
+    for (const auto& [text, id] : module->spellings) add(id, find_in(context.top_level, id));
+  return all;
 }
 
 std::string cure_for_unknown(const Context& context, const std::string& name, NameKind wanted) {
@@ -151,7 +101,7 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Na
   for (const auto& [alias, module] : context.names.module->aliases) {
     if (alias == name)
       return fmt::format("that is an import; write `{}.` before a name of it", name);
-    if (find_among(context, {module}, name, wanted))
+    if (std::ranges::count(known_names(context, {module}, wanted), name))
       return fmt::format("did you mean `{}.{}`?", alias, name);
   }
   if (name == "zeros" || name == "ones" || name == "full" || name == "empty" ||
@@ -172,26 +122,37 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Na
     return "only `accumulate` sees `index`; elsewhere name one, as in `[i in Rays]`";
   if (wanted == NameKind::anything && !context.domains.empty() && (name == "i" || name == "j"))
     return "an index is named in brackets, as in `[i in Rows] y = sum[j in Columns](A[i, j])`";
-  std::vector<std::string> candidates;
-  const auto [module, rest] = split_qualified(context, context.names, name);
-  const Names names = module ? Names{module} : context.names;
-  for (const Scope* scope : visible_scopes(names))
-    for (const auto& [candidate, symbol] : *scope)
-      if (suits(symbol.entity, wanted)) candidates.push_back(candidate);
-  return suggest(
-      rest, candidates,
-      wanted == NameKind::anything && !module ? "declare it first, with `let` or `var`" : "");
+  for (const auto& [alias, module] : context.names.module->aliases)
+    if (name.starts_with(alias + "."))
+      return suggest(name.substr(alias.size() + 1), known_names(context, {module}, wanted), "");
+  return suggest(name, known_names(context, context.names, wanted),
+                 wanted == NameKind::anything ? "declare it first, with `let` or `var`" : "");
 }
 
 }  // namespace
 
+void declare_builtins(Context& context) {
+  const auto add = [&](const std::string& text, Entity entity) {
+    const NameId id = context.name_facts.add({.text = text, .module = &context.builtins});
+    context.builtins.spellings[text] = id;
+    context.top_level[id] = {std::move(entity)};
+  };
+  using enum Type::Kind;
+  for (Type::Kind kind : {boolean, i32, i64, f32, f64, c64, c128, string})
+    add(to_string(Type{kind}), Type{kind});
+  add("strings", Type::strings());
+  add("inf", real(INFINITY));
+  add("nan", real(NAN));
+  add("pi", real(std::numbers::pi));
+  for (const std::string& name : builtin_names()) add(name, BuiltinName{name});
+}
+
 void declare(Context& context, const syntax::Name& name, Entity entity, Symbol::Role role) {
-  if (name.text == "_") return;
   if (context.names.module->aliases.contains(name.text))
     throw Mistake("duplicate-name", name.span, "`{}` is the name of an import", name.text)
         .help("rename one of them");
   const auto [place, added] =
-      context.names.innermost().try_emplace(name.text, Symbol{std::move(entity), name.span, role});
+      innermost_scope(context).try_emplace(name.id(), Symbol{std::move(entity), name.span, role});
   if (!added)
     throw Mistake("duplicate-name", name.span, "`{}` is declared twice", name.text)
         .see(place->second.span, "the other declaration")
@@ -201,50 +162,91 @@ void declare(Context& context, const syntax::Name& name, Entity entity, Symbol::
 
 void declare_broken(Context& context, const Syntax& pattern) {
   for (const Syntax& part : pattern.operands) declare_broken(context, part);
-  if (pattern.kind == Syntax::Kind::name)
-    context.names.innermost().try_emplace(pattern.text, Symbol{Broken{}, pattern.span});
+  if (!pattern.meanings.empty())
+    innermost_scope(context).try_emplace(pattern.meanings.front(), Symbol{Broken{}, pattern.span});
 }
 
-const Symbol* find_symbol(const Context& context, std::string_view name, NameKind wanted) {
-  return find_among(context, context.names, name, wanted);
+syntax::Name derived_name(Context& context, const syntax::Name& whole, const std::string& text) {
+  const auto [entry, is_new] = context.derived_names.try_emplace({whole.id(), text});
+  if (is_new)
+    entry->second = context.name_facts.add({.text = text, .span = whole.span, .whole = whole.id()});
+  return {text, whole.span, {entry->second}};
 }
 
-bool is_builtin(const Context& context, std::string_view name, NameKind wanted) {
-  const Symbol* builtin = find_in(builtin_scope(), name, wanted);
-  return builtin && builtin == find_symbol(context, name, wanted);
+Passed::Passed(Context& context, const Entity& entity, Span span, const std::string& text)
+    : name(as_expression({text, span, {context.name_facts.add({text, span})}})),
+      scope_(context.top_level) {
+  scope_[name.meanings.front()] = {entity, span};
+}
+
+bool suits(const Entity& entity, NameKind wanted) {
+  return match(
+      entity, [&](const Broken&) { return true; }, [&](const Type&) { return true; },
+      [&](const RecordName&) { return true; },
+      [&](const Expr&) { return wanted == NameKind::anything; },
+      [&](const ArrayView&) { return wanted == NameKind::anything; },
+      [&](const Group&) { return wanted == NameKind::anything; },
+      [&](const Region&) { return wanted == NameKind::anything; },
+      [&](const auto&) { return wanted != NameKind::type; });
+}
+
+const Symbol* find_local(const Context& context, NameId id) {
+  for (const Scope& scope : std::views::reverse(context.names.scopes))
+    if (const Symbol* symbol = find_in(scope, id)) return symbol;
+  return nullptr;
+}
+
+Meaning find_meaning(const Context& context, const syntax::Name& name, NameKind wanted) {
+  for (const NameId id : name.meanings) {
+    const NameFacts& facts = context.name_facts[id];
+    // A function is checked again for each way of calling it. Its names keep their first meanings,
+    // though its file may since have hidden an imported one.
+    if (const auto first = context.first_meanings.find({name.span, name.id()});
+        facts.module && first != context.first_meanings.end())
+      if (const Symbol& symbol = context.top_level.at(first->second); suits(symbol.entity, wanted))
+        return {first->second, &symbol};
+    const Symbol* symbol = find_local(context, id);
+    if (!symbol) symbol = find_in(context.top_level, id);
+    if (symbol ? suits(symbol->entity, wanted) : !facts.module && may_suit(facts.sort, wanted))
+      return {id, symbol};
+  }
+  return {};
+}
+
+bool is_builtin(const Context& context, const Syntax& name, NameKind wanted) {
+  const std::optional<NameId> id = find_meaning(context, name_of(name), wanted).id;
+  return id && context.name_facts[*id].module == &context.builtins;
 }
 
 const Symbol& look_up(const Context& context, const syntax::Name& name, NameKind wanted) {
-  if (const Symbol* symbol = find_symbol(context, name.text, wanted)) {
-    symbol = first_meaning(context.names, name, wanted, symbol);
-    if (symbol->role == Symbol::Role::unbound)
+  if (const auto [id, symbol] = find_meaning(context, name, wanted); id) {
+    if (!symbol)
       throw Mistake("bad-signature", name.span, "`{}` is not yet known where this is needed",
                     name.text)
-          .see(symbol->span, "it is declared here")
+          .see(context.name_facts[*id].span, "it is declared here")
           .help("give the call whole arrays in place of numbers and defaults");
     if (std::holds_alternative<Broken>(symbol->entity)) throw Mistake();
-    require_one_import(context, name, wanted, *symbol);
+    if (context.name_facts[*id].module && name.meanings.size() > 1) {
+      require_one_import(context, name, wanted, *id);
+      context.first_meanings.try_emplace({name.span, name.id()}, *id);
+    }
     return *symbol;
   }
-  if (const std::size_t dot = name.text.find('.');
-      context.file_aliases.contains(name.text.substr(0, dot)))
-    throw Mistake("used-too-early", name.span,
-                  "`{}` is not declared before the record is first used",
-                  name.text.substr(name.text.rfind('.') + 1));
   const char* const noun = wanted == NameKind::type ? "type" : "function";
-  const Symbol* other = find_symbol(context, name.text, NameKind::anything);
+  const Symbol* other = find_symbol(context, name, NameKind::anything);
   if (other && !std::holds_alternative<BuiltinName>(other->entity))
     throw Mistake("wrong-kind", name.span, "`{}` is {}, not a {}", name.text,
                   describe(other->entity), noun)
         .help(wanted == NameKind::callable
                   ? "subscripts go in square brackets, and a product needs `*`"
                   : "");
-  if (const Syntax* later = declaration_at_top(*context.names.module, name.text))
-    throw Mistake("used-too-early", name.span, "`{}` is used before it is declared", name.text)
-        .see(later->span, "it is declared here")
-        .help(context.routine.kind == Routine::Kind::main
-                  ? "move the declaration up"
-                  : fmt::format("declare it before the first use of `{}`", context.routine.name));
+  for (const NameId later : name.meanings)
+    if (context.name_facts[later].module && !context.top_level.contains(later))
+      throw Mistake("used-too-early", name.span, "`{}` is used before it is declared", name.text)
+          .see(context.name_facts[later].span, "it is declared here")
+          .help(context.routine.kind == Routine::Kind::main
+                    ? "move the declaration up"
+                    : fmt::format("declare it before the first use of `{}`", context.routine.name));
   throw Mistake("unknown-name", name.span, "there is no {} called `{}`",
                 wanted == NameKind::anything ? "value" : noun, name.text)
       .help(cure_for_unknown(context, name.text, wanted));

@@ -2,6 +2,7 @@
 #include "front/check/builtins.h"
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
+#include "front/check/names.h"
 #include "front/check/operators.h"
 #include "front/check/types.h"
 
@@ -98,7 +99,7 @@ Entity round_to(const BuiltinCall& call) {
   if (name.kind != Syntax::Kind::name)
     throw Mistake("wrong-kind", name.span, "`round_to` takes the name of a type first")
         .help("to keep some decimals, write `round(100 * x) / 100`");
-  const Type type = check_type(call.context, {.span = name.span, .name = name.text});
+  const Type type = check_type(call.context, as_type(name_of(name)));
   return coerce(call.context, check_value(call.context, call.arguments[1]),
                 with_wide_integers(type), "this");
 }

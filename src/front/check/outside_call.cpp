@@ -192,7 +192,7 @@ class OutsideCaller {
     for (std::size_t place = givable_before(parameters_.size());
          const syntax::Name& generic : signature.generics) {
       const Expr length = define(context_, {"", span_}, number(place++));
-      generics[generic.text] = {
+      generics[generic.id()] = {
           Region::whole(range(integer(0), length), new_names(context_, generic.text, 1)),
           generic.span};
     }
@@ -212,12 +212,10 @@ class OutsideCaller {
   }
 
   void write(const Entity& entity, std::string_view name) {
-    Pushed scope(context_.names.scopes);
-    (*scope)["result"] = {entity, span_};
+    const Passed result(context_, entity, span_, "result");
     const Syntax path{
         Syntax::Kind::string, span_, "", {{Syntax::Kind::text, span_, path_of(name)}}};
-    check_transfer(
-        context_, {.write = true, .array = {.span = span_, .text = "result"}, .path = path}, span_);
+    check_transfer(context_, {.write = true, .array = result.name, .path = path}, span_);
   }
 
   void call_with(const std::vector<Entity>& entities) {

@@ -8,6 +8,7 @@
 #include "front/check/effects.h"
 #include "front/check/element_prints.h"
 #include "front/check/facts.h"
+#include "front/check/field_indices.h"
 #include "front/check/field_stores.h"
 #include "front/check/group_statements.h"
 #include "front/check/implicit_index.h"
@@ -57,8 +58,6 @@ void check_under(Context& context, const Expr& condition, const syntax::Block& b
 struct Prefix {
   Scope scope;
   Domain domain;
-  std::vector<VariableId> own_indices;  // As in FieldPass.
-  bool is_at_number;
 };
 
 /// Emits the body that `check` checks under these domains, with their regions and masks fixed
@@ -103,22 +102,23 @@ void check_over_one_region(Context& context, const syntax::Prefixed& prefixed, P
 }
 
 void assign_over_fields(Context& context, const syntax::Assign& statement,
-                        const std::vector<Prefix>& prefixes, const FieldPass& pass, Span span) {
+                        const std::vector<Prefix>& prefixes, const FormulaType& of_prefix,
+                        Span span) {
   if (statement.target.kind == Syntax::Kind::tuple) refuse_target_without_fields(statement);
-  std::vector<FieldStore> stores;
-  const auto check = [&] {
-    const Prefix& prefix = prefixes[stores.size()];
+  const auto check = [&](const syntax::Assign& one, std::size_t field) {
+    const Prefix& prefix = prefixes[field];
     const Pushed scope(context.names.scopes, prefix.scope);
     const Pushed domain(context.domains, prefix.domain);
-    context.names.pass->own_indices = prefix.own_indices;
-    FieldStore& store = stores.emplace_back(check_field_store(context, statement));
+    FieldStore store = check_field_store(context, one);
     require_one_reading_in_block(context, span);
     store.domain = *domain;
-    store.is_to_number = prefix.is_at_number && is_point(context, *domain->region) &&
+    store.is_to_number = of_prefix.numbers.contains(field) && is_point(context, *domain->region) &&
                          root_of(store.target).op == Op::variable;
+    return store;
   };
   const std::size_t emitted = context.out->size();
-  for_each_field(context, check, pass);
+  FormulaType type{.kind = of_prefix.kind, .shape = of_prefix.shape};
+  std::vector<FieldStore> stores = check_each_field(context, statement, type, check);
   postpone_early_reads(context, emitted);
   emit_field_stores(context, statement, std::move(stores), span);
 }
@@ -126,18 +126,16 @@ void assign_over_fields(Context& context, const syntax::Assign& statement,
 }  // namespace
 
 void check_prefixed(Context& context, const syntax::Prefixed& prefixed) {
-  FieldPass pass;
-  if (names_several_regions(context, prefixed.domain)) pass.kind = FieldPass::Kind::regions;
-  std::vector<Prefix> prefixes;
-  const auto check_prefix = [&] {
+  FormulaType type;
+  if (names_several_regions(context, prefixed.domain)) type.kind = FormulaType::Kind::regions;
+  const auto check_prefix = [&](const Syntax& bracket, std::size_t) {
     const Pushed scope(context.names.scopes);
     const Pushed domain(context.domains);
-    check_domain(context, prefixed.domain);
-    prefixes.push_back(
-        {*scope, *domain, context.names.pass->own_indices, context.names.pass->is_at_number});
+    check_domain(context, bracket);
+    return Prefix{*scope, *domain};
   };
-  pass.shape = for_each_field(context, check_prefix, pass);
-  if (!pass.shape) return check_over_one_region(context, prefixed, std::move(prefixes[0]));
+  std::vector<Prefix> prefixes = check_each_field(context, prefixed.domain, type, check_prefix);
+  if (!type.shape) return check_over_one_region(context, prefixed, std::move(prefixes[0]));
   std::vector<Domain*> domains;
   for (Prefix& prefix : prefixes) domains.push_back(&prefix.domain);
   // Each statement ends for all fields before the next begins.
@@ -149,7 +147,7 @@ void check_prefixed(Context& context, const syntax::Prefixed& prefixed) {
                       "only assignments can run over the regions of several fields")
             .see(prefixed.domain.span, "this has a region for each field")
             .help("put the work for one element in a function");
-      assign_over_fields(context, *assignment, prefixes, pass, statement.span);
+      assign_over_fields(context, *assignment, prefixes, type, statement.span);
     }
   });
 }

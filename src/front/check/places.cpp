@@ -65,7 +65,8 @@ const Syntax* name_of_place(const Context& context, const Syntax& written) {
       written.op == Operator::shift)
     return name_of_place(context, written.operands[0]);
   if (written.kind == Kind::call && written.operands.size() > 1 &&
-      written.operands[0].is_name("reshape") && is_builtin(context, "reshape", NameKind::callable))
+      written.operands[0].is_name("reshape") &&
+      is_builtin(context, written.operands[0], NameKind::callable))
     return name_of_place(context, written.operands[1]);
   return written.kind == Kind::name ? &written : nullptr;
 }

@@ -6,6 +6,7 @@
 #include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/field_indices.h"
 #include "front/check/groups.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
@@ -102,7 +103,7 @@ bool is_small(const std::optional<ArrayExpr>& argument) {
   return value && value->type.kind == Type::Kind::small;
 }
 
-/// Whether the use has a pass of its own, and so gives one result for any groups that it meets.
+/// Whether the use is a formula of its own, and so gives one result for any groups that it meets.
 enum class Joining { nothing, fields };
 
 CheckedUse check_use(Context& context, const Syntax& call, Form form,
@@ -128,7 +129,7 @@ CheckedUse check_use(Context& context, const Syntax& call, Form form,
   const auto inputs = for_caller(context, signature_of(*reduction), written.inputs);
   for (auto& input : check_arguments(context, written.name, inputs, use.inputs, call.span, "input"))
     arguments.push_back(std::move(input));
-  const bool joins_fields = joining == Joining::fields && turns_taken(context) > 0;
+  const bool joins_fields = joining == Joining::fields && field_of(context, call);
   if (!domain->region && joins_fields && std::ranges::none_of(arguments, is_small))
     close_domain(context, *domain, point_region(), call.span);
   if (!domain->region)
@@ -252,35 +253,32 @@ Expr result_of(Context& context, CheckedUse checked, Span span) {
 
 /// `sum((m, m * m))` could be one number, as of any tuple of records, or a pair, as for arrays.
 bool suits_pairs(Context& context, const Syntax& call) {
-  const Temporarily alone(context.names.pass, nullptr);
-  const auto as_pairs = [&] {
-    for_each_field(context, [&] { check_use(context, call, Form::fold, Joining::fields); },
-                   {FieldPass::Kind::reduction, FieldPass::Tuples::elements});
-  };
-  return would_pass(context, as_pairs);
+  FormulaType type{FormulaType::Kind::reduction, FormulaType::Tuples::elements};
+  return would_pass(context, [&] {
+    find_type(context, type, [&] { check_use(context, call, Form::fold, Joining::fields); });
+  });
 }
 
 /// One result for all the fields of any groups in the reduction. Nothing if it uses an index of one
 /// field, as in `[i in R] y = sum[j in R](w(i, j) * x[j])`, and so belongs to that field.
-std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, FieldPass::Kind kind) {
-  std::vector<CheckedUse> fields;
-  std::optional<Span> nested_tuple;
-  const auto check = [&] {
-    fields.push_back(check_as_fold(context, call, Joining::fields));
-    nested_tuple = context.names.pass->nested_tuple;
-  };
-  const auto shape = for_each_field(context, check, {kind});
-  if (!shape) return result_of(context, std::move(fields[0]), call.span);
-  const FieldPass* outer = context.names.pass;
-  const auto is_own_index = [&](const Expr& part) {
-    return part.op == Op::variable && follows_index(part, outer->own_indices);
-  };
+std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, FormulaType::Kind kind) {
+  const Temporarily all(context.names.takes_all_fields, true);
+  FormulaType type{kind};
+  std::vector<CheckedUse> fields = check_each_field(
+      context, call, type,
+      [&](const Syntax& one, std::size_t) { return check_as_fold(context, one, Joining::fields); });
+  if (!type.shape) return result_of(context, std::move(fields[0]), call.span);
+  const FormulaType* outer = context.names.typing;
   for (const CheckedUse& field : fields)
-    if (outer && find_expr(field.fold, is_own_index)) return std::nullopt;
+    if (const TiePointer tie = tie_of(context, field.fold);
+        tie && (!context.names.tie || type.shape->is_generic)) {
+      require_certain(context, *tie, call.span);
+      return std::nullopt;
+    }
   // In code over a generic region, a named tuple too would be an array of pairs for one array.
-  if ((nested_tuple && suits_pairs(context, call)) ||
-      std::ranges::all_of(shape->parts, &Shape::is_generic))
-    throw Mistake("ambiguous-tuple", nested_tuple.value_or(call.span),
+  if ((type.nested_tuple && suits_pairs(context, call)) ||
+      std::ranges::all_of(type.shape->parts, &Shape::is_generic))
+    throw Mistake("ambiguous-tuple", type.nested_tuple.value_or(call.span),
                   "this tuple could be reduced as a whole, or part by part")
         .help("reduce each part by itself");
   Expr result = fold_fields(context, call, std::move(fields));
@@ -297,7 +295,7 @@ bool is_reduction_use(const Context& context, const Syntax& call) {
   const Use use = take_apart(call);
   if (use.name->kind != Kind::name) return false;
   if (use.name != &call.operands[0]) return true;
-  const Symbol* symbol = find_symbol(context, use.name->text, NameKind::callable);
+  const Symbol* symbol = find_symbol(context, name_of(*use.name), NameKind::callable);
   const ReductionName* reduction = symbol ? std::get_if<ReductionName>(&symbol->entity) : nullptr;
   // `min(a)` is a reduction and `min(a, b)` a builtin.
   return reduction && (use.inputs.size() == reduction->syntax->inputs.size() ||
@@ -307,10 +305,11 @@ bool is_reduction_use(const Context& context, const Syntax& call) {
 Expr check_fold(Context& context, const Syntax& call) {
   const Syntax* bracket = take_apart(call).bracket;
   std::optional<Expr> result;
-  if (!bracket || names_several_regions(context, *bracket))
+  const bool is_of_one_field = field_of(context, call) || names_field_index(context, call);
+  if (!is_of_one_field && (!bracket || names_several_regions(context, *bracket)))
     keep_if(context, [&] {
       result = fold_all_fields(context, call,
-                               bracket ? FieldPass::Kind::regions : FieldPass::Kind::reduction);
+                               bracket ? FormulaType::Kind::regions : FormulaType::Kind::reduction);
       return result.has_value();
     });
   return result ? std::move(*result)
@@ -369,7 +368,8 @@ Expr fold_with_library(Context& context, std::string_view name, const Domain& do
                        std::vector<Expr> values, Span span) {
   Arguments arguments;
   for (Expr& value : values) arguments.push_back(ArrayExpr{std::move(value), {}, span});
-  const auto reduction = std::get<ReductionName>(context.prelude->scope.find(name)->second.entity);
+  const auto reduction = std::get<ReductionName>(
+      context.top_level.at(context.prelude->spellings.find(name)->second).entity);
   return fold(context, reduction, domain,
               bind_arguments(context, signature_of(reduction), std::move(arguments), span), span);
 }

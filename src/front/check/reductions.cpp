@@ -57,14 +57,14 @@ class Steps {
  private:
   Type state_type() const { return context_.program.variables[checked_.state].type; }
 
-  bool is_input(std::string_view name) const {
+  bool is_input(NameId name) const {
     return std::ranges::any_of(
-        written_.inputs, [&](const syntax::Parameter& input) { return input.name.text == name; });
+        written_.inputs, [&](const syntax::Parameter& input) { return input.name.id() == name; });
   }
 
   void receive_hidden(CallBinding& binding) {
     std::vector<Entity> received;
-    for (const auto& [name, symbol, is_stored] : binding.captured) {
+    for (const auto& [name, symbol, is_stored, id] : binding.captured) {
       const Expr* value = std::get_if<Expr>(&symbol.entity);
       if (!value || is_stored || value->type.kind == Type::Kind::region)
         throw Mistake("impure-step", context_.uses.back().span,
@@ -115,7 +115,8 @@ class Steps {
     const Expr state = read_variable(context_, checked_.state);
     for (std::size_t i = 0; i < type.fields.size(); ++i)
       declare(context_, written_.state->field_names[i], field_of(state, i));
-    context_.names.scopes.back().try_emplace("state", Symbol{state, written_.state->span});
+    context_.names.scopes.back().try_emplace(written_.whole_state.id(),
+                                             Symbol{state, written_.state->span});
   }
 
   tree::Block check_step(const Step& step, std::optional<Result> result, VariableId first_own,
@@ -143,9 +144,9 @@ class Steps {
       declare(context_, written_.inputs[i].name, read_variable(context_, checked_.inputs[i]));
     const VariableId index =
         new_variable(context_, {"index", written_.name.span}, Type::integer(), Origin::argument);
-    const auto [other, is_free] =
-        scope->try_emplace("index", Symbol{read_variable(context_, index), written_.name.span});
-    if (!is_free && !is_input("index")) other->second.role = Symbol::Role::hides_index;
+    const auto [other, is_free] = scope->try_emplace(
+        written_.index.id(), Symbol{read_variable(context_, index), written_.name.span});
+    if (!is_free && !is_input(written_.index.id())) other->second.role = Symbol::Role::hides_index;
     checked_.accumulate = check_step(*written_.accumulate, Result{}, checked_.state);
     if (const auto& run = written_.accumulate_run) {
       const VariableId length =

@@ -4,7 +4,9 @@
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/field_indices.h"
 #include "front/check/groups.h"
+#include "front/check/names.h"
 #include "front/check/regions.h"
 #include "front/check/texts.h"
 
@@ -13,7 +15,7 @@ namespace {
 
 /// Wherever these functions take a region, an array stands for its own.
 Region region_from(Context& context, Entity entity, Span span) {
-  entity = region_in_turn(context, std::move(entity), span);
+  entity = one_region(context, std::move(entity), span);
   const ArrayView* array = std::get_if<ArrayView>(&entity);
   Region region = array ? region_of(context, *array) : as_region(context, std::move(entity), span);
   spend(context, 8 * node_count(box_of(region, span)) * region.rank(), span);
@@ -30,7 +32,7 @@ Expr box_argument(const BuiltinCall& call, std::size_t i) { return region_argume
 Entity region_of_array(const BuiltinCall& call) {
   const Syntax& array = call.arguments[0];
   const Entity whole = check_entity(call.context, array);
-  Entity field = region_in_turn(call.context, whole, array.span);
+  Entity field = one_region(call.context, whole, array.span);
   if (std::holds_alternative<Group>(whole) && std::holds_alternative<Region>(field)) return field;
   return region_of(call.context, as_array(call.context, field, array.span));
 }
@@ -105,17 +107,20 @@ Expr countable(Context& context, const Expr& box, Expr count, Span span) {
 Entity size(const BuiltinCall& call) {
   Entity entity = check_entity(call.context, call.arguments[0]);
   if (const auto* group = std::get_if<Group>(&entity); group && call.arguments.size() == 1) {
-    const FieldPass* pass = call.context.names.pass;
-    if (pass && !pass->own_indices.empty())
+    if (has_field_index(call.context))
       throw Mistake("several-fields", call.span,
                     "{} could count this field's elements, or those of all the fields",
                     quote(call.context, call.span))
           .help("for one field's, write `size(region_of(x))`; for all, name it first with `let`");
     Expr total = integer(0);
-    for_each_field(call.context, [&] {
-      const Expr box = region_from(call.context, *group, call.arguments[0].span).box;
+    const Passed whole(call.context, *group, call.arguments[0].span, "this");
+    const Temporarily all(call.context.names.takes_all_fields, true);
+    const auto box_of_field = [&](const Syntax& one, std::size_t) {
+      return region_from(call.context, check_entity(call.context, one), one.span).box;
+    };
+    FormulaType type;
+    for (const Expr& box : check_each_field(call.context, whole.name, type, box_of_field))
       total = on_integers(Op::add, total, countable(call.context, box, volume(box), call.span));
-    });
     return total;
   }
   const Expr* value = std::get_if<Expr>(&entity);
@@ -263,9 +268,8 @@ Entity unchanged(const BuiltinCall& call) {
 }
 
 Entity nonzero(const BuiltinCall& call) {
-  const std::size_t turns = turns_taken(call.context);
   const ArrayExpr whole = check_whole(call.context, call.arguments[0]);
-  if (turns_taken(call.context) > turns) ++call.context.names.pass->region_turns;
+  take_only_regions(call.context, call.arguments[0]);
   const ArrayId array = to_array(call.context, whole);
   const Type& element = call.context.program.arrays[array].element;
   if (!element.is_number() && element != Type::boolean())

@@ -163,7 +163,7 @@ Region check_region_operator(Context& context, const Syntax& written) {
 }
 
 Region as_region(Context& context, Entity entity, Span span) {
-  entity = region_in_turn(context, std::move(entity), span);
+  entity = one_region(context, std::move(entity), span);
   if (Region* region = std::get_if<Region>(&entity)) return std::move(*region);
   throw Mistake("not-a-region", span, "{} is {}, but a region is needed here", quote(context, span),
                 describe(entity))
@@ -217,6 +217,7 @@ Region multiply_regions(std::vector<Region> regions, Span span) {
     throw Mistake("too-many-dimensions", span, "this region has {} dimensions, and the most is {}",
                   rank, kernel::kMaxRank)
         .help("keep short dimensions inside the elements, as in `[Grid] f64[3]`");
+
   all.box = with_span(product(std::move(boxes)), span);
   return all;
 }

@@ -7,6 +7,7 @@
 #include "front/check/domains.h"
 #include "front/check/facts.h"
 #include "front/check/group_results.h"
+#include "front/check/names.h"
 #include "front/check/regions.h"
 
 namespace tessel::check {
@@ -16,20 +17,22 @@ using syntax::TypeExpr;
 using Kind = TypeExpr::Kind;
 
 /// The type of a parameter that has none written. It adds generics, with names that no program has.
-TypeExpr type_to_take(const Context& context, const ArrayExpr& argument, const syntax::Name& name,
+TypeExpr type_to_take(Context& context, const ArrayExpr& argument, const syntax::Name& name,
                       std::vector<syntax::Name>& generics) {
   const Span span = name.span;
   const Expr* value = std::get_if<Expr>(&argument.entity);
   const bool is_array = region_of(context, argument).has_value();
   if (std::holds_alternative<Region>(argument.entity)) return {Kind::region, span};
   if (!value && !is_array) return {Kind::function, span};
-  if (value && value->type.kind == Type::Kind::string)
-    return {Kind::name, span, to_string(value->type)};
-  TypeExpr element{Kind::name, span, "the type of " + name.text};
-  generics.push_back({element.name, span});
+  if (value && value->type.kind == Type::Kind::string) {
+    const std::string text = to_string(value->type);
+    return as_type({text, span, {context.builtins.spellings.at(text)}});
+  }
+  TypeExpr element =
+      as_type(generics.emplace_back(derived_name(context, name, "the type of " + name.text)));
   if (!is_array) return element;
-  const Syntax region{Syntax::Kind::name, span, fmt::format("region_of({})", name.text)};
-  generics.push_back({region.text, span});
+  const Syntax region = as_expression(
+      generics.emplace_back(derived_name(context, name, fmt::format("region_of({})", name.text))));
   return {.kind = Kind::array,
           .span = span,
           .parts = {element},
@@ -39,9 +42,7 @@ TypeExpr type_to_take(const Context& context, const ArrayExpr& argument, const s
 std::optional<WrittenFields> fields_of(Context& context, const FunctionName& function,
                                        const TypeExpr& type) {
   if (type.kind != Kind::name && type.kind != Kind::tuple) return std::nullopt;
-  Scope generics;  // They hide records.
-  for (const syntax::Name& generic : function.syntax->generics) generics[generic.text];
-  const Temporarily names(context.names, names_around(function).with(std::move(generics)));
+  const Temporarily names(context.names, names_around(function));
   return written_fields(context, type);
 }
 
@@ -90,16 +91,18 @@ class Splitter {
     std::vector<std::vector<ArrayExpr>> fields(arguments_.size());
     for (std::size_t i = 0; i < arguments_.size(); ++i)
       if (arguments_[i])
-        fields[i] =
-            split(context_, *arguments_[i], shape_of(names, written_.parameters[i].name.text));
+        fields[i] = split(context_, *arguments_[i], shape_of(written_.parameters[i].name));
     for (SplitName& name : names) find_numbers(name, fields);
-    for (const syntax::Name& generic : written_.generics)
-      for (const std::string& suffix : suffixes_of(shape_of(names, generic.text)))
-        if (suffix.empty() || !find(generic.text)->numbers.contains(suffix))
-          made.generics.push_back({generic.text + suffix, generic.span});
+    for (const syntax::Name& generic : written_.generics) {
+      const SplitName* whole = find(generic.id());
+      if (!whole) made.generics.push_back(generic);
+      for (std::size_t field = 0; whole && field < count_fields(whole->shape); ++field)
+        if (!whole->numbers.contains(field))
+          made.generics.push_back(name_of_field(context_, *whole, field));
+    }
     Arguments all;
     for (std::size_t i = 0; i < arguments_.size(); ++i) {
-      const Shape shape = shape_of(names, written_.parameters[i].name.text);
+      const Shape shape = shape_of(written_.parameters[i].name);
       for (std::size_t field = 0; field < count_fields(shape); ++field)
         made.parameters.push_back(shape.parts.empty() ? written_.parameters[i]
                                                       : parameter_for(i, field));
@@ -112,10 +115,11 @@ class Splitter {
   std::vector<SplitName> names;
 
  private:
-  const SplitName* find(const std::string& name) const {
-    const auto found =
-        std::ranges::find_if(names, [&](const SplitName& one) { return one.name.text == name; });
-    return found == names.end() ? nullptr : &*found;
+  const SplitName* find(NameId name) const { return find_split(names, name); }
+  /// Without parts if the name is not split.
+  Shape shape_of(const syntax::Name& name) const {
+    const SplitName* whole = find(name.id());
+    return whole ? whole->shape : Shape{};
   }
 
   std::vector<syntax::Name> generic_regions(const TypeExpr& type) const {
@@ -123,13 +127,13 @@ class Splitter {
     if (type.kind != Kind::array) return regions;
     for (const Syntax& item : type.extent->operands)
       for (const syntax::Name& generic : written_.generics)
-        if (item.is_name(generic.text)) regions.push_back(generic);
+        if (item.is_name(generic.id())) regions.push_back(generic);
     return regions;
   }
 
   const SplitName* split_region(const TypeExpr& type) const {
     for (const syntax::Name& region : generic_regions(type))
-      if (const SplitName* found = find(region.text)) return found;
+      if (const SplitName* found = find(region.id())) return found;
     return nullptr;
   }
 
@@ -159,8 +163,7 @@ class Splitter {
   /// array of tuples, such as `(d, 0)`, a number is over the region of the whole.
   void find_numbers(SplitName& generic, std::vector<std::vector<ArrayExpr>>& fields) const {
     const int point = value_numbers(context_, point_region().box)[0];
-    const std::vector<std::string> suffixes = suffixes_of(generic.shape);
-    for (std::size_t field = 0; field < suffixes.size(); ++field) {
+    for (std::size_t field = 0; field < count_fields(generic.shape); ++field) {
       bool has_number = false, has_array = false;
       std::optional<std::size_t> of_tuples;
       for (std::size_t i = 0; i < fields.size(); ++i) {
@@ -177,7 +180,7 @@ class Splitter {
       }
       if (has_array) continue;
       if (has_number)
-        generic.numbers.insert(suffixes[field]);
+        generic.numbers.insert(field);
       else if (of_tuples)
         close_domain(context_, fields[*of_tuples][field].domain,
                      *arguments_[*of_tuples]->domain.region, generic.name.span);
@@ -200,7 +203,7 @@ class Splitter {
     for (std::size_t i = 0; i < arguments_.size(); ++i) {
       const TypeExpr& type = written_.parameters[i].type;
       if (element.kind != Kind::name || type.kind != Kind::array ||
-          type.parts[0].name != element.name || !arguments_[i])
+          type.parts[0].meanings != element.meanings || !arguments_[i])
         continue;
       for (const ArrayExpr& array : fields_in(*arguments_[i]))
         if (region_of(context_, array) && element_type(context_, array).is_number()) return true;
@@ -212,20 +215,21 @@ class Splitter {
   /// of the field. Anywhere else in the type or the default, a name stands for the whole group.
   syntax::Parameter parameter_for(std::size_t i, std::size_t field) const {
     syntax::Parameter parameter = written_.parameters[i];
-    const Shape shape = shape_of(names, parameter.name.text);
-    const std::string suffix = suffixes_of(shape)[field];
-    parameter.name.text += suffix;
+    const Shape shape = shape_of(parameter.name);
+    parameter.name = name_of_field(context_, *find(parameter.name.id()), field);
     TypeExpr& type = parameter.type;
     if (field_types_.contains(i)) type = field_types_.at(i)[field];
     const SplitName* region = split_region(written_.parameters[i].type);
     if (!region) return parameter;
-    const bool is_number = region->numbers.contains(suffix);
+    const bool is_number = region->numbers.contains(field);
     const auto rename = [&](Syntax& name) {
-      const SplitName* other = name.kind == Syntax::Kind::name ? find(name.text) : nullptr;
-      if (other == region && is_number)
+      const SplitName* other = name.meanings.empty() ? nullptr : find(name.meanings.front());
+      if (other == region && is_number) {
         name = written_point(name.span);
-      else if (other && count_fields(other->shape) == count_fields(shape))
-        name.text += suffixes_of(other->shape)[field];
+      } else if (other && count_fields(other->shape) == count_fields(shape)) {
+        const syntax::Name part = name_of_field(context_, *other, field);
+        name = as_expression({part.text, name.span, part.meanings});
+      }
     };
     std::ranges::for_each(type.extent->operands, rename);
     if (type.border && is_border_like(*type.border)) rename(type.border->operands[1]);
@@ -244,26 +248,32 @@ class Splitter {
 
 }  // namespace
 
-void join_split_names(const Context& context, const syntax::Function& function, Scope& scope) {
+void join_split_names(Context& context, const syntax::Function& function, Scope& scope) {
   const auto names = context.split_names.find(&function);
   if (names == context.split_names.end()) return;
-  for (const auto& [name, shape, numbers] : names->second) {
+  for (const SplitName& whole : names->second) {
+    const auto& [name, shape, numbers] = whole;
     std::vector<ArrayExpr> fields;
-    for (const std::string& suffix : suffixes_of(shape)) {
-      if (numbers.contains(suffix))
+    for (std::size_t field = 0; field < count_fields(shape); ++field) {
+      if (numbers.contains(field))
         fields.push_back({integer(0), {}, name.span});
-      else if (const auto part = scope.find(name.text + suffix); part != scope.end())
+      else if (const auto part = scope.find(name_of_field(context, whole, field).id());
+               part != scope.end())
         fields.push_back({part->second.entity, {}, name.span});
     }
     if (fields.size() == count_fields(shape))
-      scope[name.text] = {make_group(shape, std::move(fields)), name.span};
+      scope[name.id()] = {make_group(shape, std::move(fields)), name.span};
   }
 }
 
-Shape shape_of(std::span<const SplitName> names, const std::string& name) {
+const SplitName* find_split(std::span<const SplitName> names, NameId name) {
   for (const SplitName& one : names)
-    if (one.name.text == name) return one.shape;
-  return {};
+    if (one.name.id() == name) return &one;
+  return nullptr;
+}
+
+syntax::Name name_of_field(Context& context, const SplitName& whole, std::size_t field) {
+  return derived_name(context, whole.name, whole.name.text + suffixes_of(whole.shape)[field]);
 }
 
 FunctionName specialise(Context& context, FunctionName function, Arguments& arguments) {
@@ -275,7 +285,7 @@ FunctionName specialise(Context& context, FunctionName function, Arguments& argu
   arguments = splitter.rewrite(made);
   std::string key;
   for (const auto& [name, shape, numbers] : splitter.names)
-    key += fmt::format("{}{}={};", name.text, shape_key(shape), fmt::join(numbers, ""));
+    key += fmt::format("{}{}={};", name.id().value, shape_key(shape), fmt::join(numbers, ","));
   for (std::size_t i = 0; i < arguments.size(); ++i) {
     syntax::Parameter& parameter = made.parameters[i];
     if (parameter.type.kind != Kind::inferred) continue;

@@ -11,9 +11,10 @@
 namespace tessel::check {
 
 /// Declares in `scope` each name that was split, as the group of its parts, if all are there.
-void join_split_names(const Context& context, const syntax::Function& function, Scope& scope);
-/// Without parts if the name was not split.
-Shape shape_of(std::span<const SplitName> names, const std::string& name);
+void join_split_names(Context& context, const syntax::Function& function, Scope& scope);
+/// Null if the name was not split.
+const SplitName* find_split(std::span<const SplitName> names, NameId name);
+syntax::Name name_of_field(Context& context, const SplitName& whole, std::size_t field);
 
 /// Gives `function` itself if it needs no rewriting. Makes `arguments` those of the result.
 FunctionName specialise(Context& context, FunctionName function, Arguments& arguments);

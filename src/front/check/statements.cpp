@@ -178,7 +178,7 @@ void dispatch(Context& context, const syntax::Stmt& statement) {
         if constexpr (std::is_same_v<Definition, syntax::Function>)
           if (!definition.library)
             return declare(context, definition.name, enclose(context, definition));
-        declare_broken(context, {Syntax::Kind::name, span, definition.name.text});
+        declare_broken(context, as_expression(definition.name));
         throw Mistake("misplaced", definition.name.span,
                       "this can only be declared at the top level of a file")
             .help("move it out of the braces");
@@ -235,7 +235,7 @@ tree::Block check_block(Context& context, const syntax::Block& block) {
     for (const syntax::Stmt& statement : block) check_statement(context, statement);
     for (const syntax::Stmt& statement : block)
       if (const auto* nested = std::get_if<syntax::Function>(&statement.node))
-        if (const auto symbol = scope->find(nested->name.text); symbol != scope->end())
+        if (const auto symbol = scope->find(nested->name.id()); symbol != scope->end())
           if (const auto* function = std::get_if<FunctionName>(&symbol->second.entity))
             attempt(context, statement.span, [&] { check_unused(context, *function); });
   });

@@ -18,7 +18,8 @@ namespace tessel::check {
 namespace {
 
 using Kind = Syntax::Kind;
-using Tuples = FieldPass::Tuples;
+using Reading = PartType::Reading;
+using Tuples = FormulaType::Tuples;
 
 bool have_other_names(const Dimension& x, const Dimension& y) {
   return x.declaration != 0 && y.declaration != 0 && x.declaration != y.declaration;
@@ -80,6 +81,11 @@ bool has_narrow_field(const Domain& domain, const Expr& tuple) {
   });
 }
 
+bool has_array_and_number(const Context& context, const Expr& tuple) {
+  const auto is_array = [&](const Expr& item) { return find_free_index(context, item) != nullptr; };
+  return is_array(tuple) && !std::ranges::all_of(tuple.operands, is_array);
+}
+
 /// The tuple as a group, with a part for what `check` makes of each item.
 Group check_items(Context& context, const Syntax& tuple,
                   const std::function<ArrayExpr(const Syntax&)>& check) {
@@ -105,19 +111,21 @@ Group check_items(Context& context, const Syntax& tuple,
 /// Under brackets, a tuple of groups has their elements at the present index.
 Entity check_elements(Context& context, const Syntax& tuple) {
   const Group group = check_items(context, tuple, [&](const Syntax& item) {
-    std::vector<ArrayExpr> values;
-    const auto shape = for_each_field(context, [&] {
-      values.push_back({check_value(context, item), {}, item.span});
-    });
-    return shape ? ArrayExpr{make_group(*shape, std::move(values)), {}, item.span} : values[0];
+    FormulaType type;
+    std::vector<ArrayExpr> values =
+        check_each_field(context, item, type, [&](const Syntax& one, std::size_t) {
+          return ArrayExpr{check_value(context, one), {}, item.span};
+        });
+    return type.shape ? ArrayExpr{make_group(*type.shape, std::move(values)), {}, item.span}
+                      : values[0];
   });
   Entity plain = join(group.shape, *group.fields);
   return find_free_index(context, std::get<Expr>(plain)) ? Entity(group) : plain;
 }
 
 /// Whether `(x, y)` pairs the elements of two groups, field by field.
-bool pairs_elements(const FieldPass& pass) {
-  return pass.kind != FieldPass::Kind::formula && is_for_one_array(pass);
+bool pairs_elements(const FormulaType& type) {
+  return type.kind != FormulaType::Kind::formula && type.is_for_one_array();
 }
 
 /// Decides about one tuple. Each reading is tried in turn, and undone unless it is the right one.
@@ -126,28 +134,45 @@ class TupleChecker {
   TupleChecker(Context& context, const Syntax& written)
       : context_(context),
         written_(written),
-        pass_(*context.names.pass),
+        type_(*context.names.typing),
         domain_(context.domains.empty() ? nullptr : &context.domains.back()),
         is_open_(domain_ && !domain_->region),
         is_under_brackets_(!domain_ || (domain_->region && !domain_->has_adopted)),
-        meets_group_(pass_.shape && pass_.shape->parts.size() == written.operands.size()) {}
+        meets_group_(type_.shape && type_.shape->parts.size() == written.operands.size()) {}
 
   Entity check(const std::function<Expr()>& plain) && {
-    if (keep_if(context_, [&] { return try_as_value(plain); })) return std::move(entity_);
-    if (has_groups_ && is_sound_value_) pass_.nested_tuple = written_.span;
-    if (has_groups_ && is_under_brackets_) return check_elements(context_, written_);
-    if (keep_if(context_, [&] { return try_as_group(); })) return std::move(entity_);
-    pass_.has_joined_regions |= regions_ == Regions::declared_apart && !domain_->is_reduction;
-    return plain();
+    if (type_.separate_tuples.contains(&written_))
+      return read_as(Reading::group, check_group(context_, written_).entity);
+    if (keep_if(context_, [&] { return try_as_value(plain); }))
+      return as_value(std::get<Expr>(std::move(entity_)));
+    if (has_groups_ && is_sound_value_) type_.nested_tuple = written_.span;
+    if (has_groups_ && is_under_brackets_)
+      return read_as(Reading::elements, check_elements(context_, written_));
+    if (keep_if(context_, [&] { return try_as_group(); }))
+      return read_as(Reading::group, std::move(entity_));
+    type_.has_joined_regions |= regions_ == Regions::declared_apart && !domain_->is_reduction;
+    return as_value(plain());
   }
 
  private:
+  Entity read_as(Reading reading, Entity entity) {
+    type_.parts[&written_].reading = reading;
+    return entity;
+  }
+
+  Expr as_value(Expr tuple) {
+    type_.parts[&written_].has_unlike_items =
+        !is_under_brackets_ && !find_free_index(context_, tuple, domain_->indices) &&
+        (regions_ != Regions::alike || has_narrow_field(*domain_, tuple) ||
+         has_array_and_number(context_, tuple));
+    return tuple;
+  }
+
   bool try_as_value(const std::function<Expr()>& plain) {
-    const std::size_t turns = pass_.turns_taken, failures = context_.failures;
+    const std::size_t failures = context_.failures;
     const auto must_be_value = [&] {
-      has_groups_ = pass_.turns_taken > turns;
-      return has_groups_ ? pairs_elements(pass_)
-                         : !domain_ || (is_under_brackets_ && !meets_group_);
+      has_groups_ = field_of(context_, written_).has_value();
+      return has_groups_ ? pairs_elements(type_) : is_under_brackets_ && !meets_group_;
     };
     try {
       entity_ = plain();
@@ -157,13 +182,15 @@ class TupleChecker {
         throw;
       return false;
     }
-    if (must_be_value()) return true;
+    if (must_be_value() || (!has_groups_ && !domain_)) return true;
     is_sound_value_ = true;
-    may_be_one_array_ = !has_groups_ || pass_.shape->may_be_one_array;
+    may_be_one_array_ = !has_groups_ || type_.shape->may_be_one_array;
     if (has_groups_ || tree::has_statement<tree::Fail>(*context_.out)) return false;
+    const Expr& tuple = std::get<Expr>(entity_);
+
     if (domain_->is_reduction) return true;
-    return !(is_open_ && has_narrow_field(*domain_, std::get<Expr>(entity_))) &&
-           !(pass_.formula && mixes_names(*domain_));
+    return !(is_open_ && has_narrow_field(*domain_, tuple)) &&
+           !(type_.formula && mixes_names(*domain_));
   }
 
   /// Where a tuple has indices to be read at, as inside a reduction, regions that may be equal must
@@ -176,15 +203,15 @@ class TupleChecker {
     if (has_groups_ || meets_group_ || count_fields(group->shape) != group->shape.parts.size())
       return true;
     regions_ = compare_regions(context_, *group);
-    const bool goes_by_region = (pass_.formula == &written_ && is_open_) ||
-                                (pass_.tuples == Tuples::by_region && !domain_->is_reduction);
+    const bool goes_by_region = (type_.formula == &written_ && is_open_) ||
+                                (type_.tuples == Tuples::by_region && !domain_->is_reduction);
     return regions_ == Regions::of_other_ranks ||
            (regions_ == Regions::declared_apart && goes_by_region);
   }
 
   Context& context_;
   const Syntax& written_;
-  FieldPass& pass_;
+  FormulaType& type_;
   const Domain* domain_;
   const bool is_open_, is_under_brackets_, meets_group_;
   bool has_groups_ = false, is_sound_value_ = false, may_be_one_array_ = false;
@@ -194,18 +221,17 @@ class TupleChecker {
 
 struct Formula {
   ArrayExpr whole;
-  bool has_joined_regions = false;  // As in FieldPass; and it has parts, which may be theirs.
+  bool has_joined_regions = false;  // As in FormulaType; and it has parts, which may be theirs.
 };
 
 Formula check_formula(Context& context, const Syntax& written, const std::optional<Region>& over,
                       Tuples tuples) {
-  std::vector<ArrayExpr> fields;
-  bool has_joined = false;
-  const auto check = [&] {
-    fields.push_back(check_whole(context, written, over));
-    has_joined = context.names.pass->has_joined_regions;
-  };
-  const auto shape = for_each_field(context, check, {.tuples = tuples, .formula = &written});
+  FormulaType type{.tuples = tuples, .formula = &written};
+  std::vector<ArrayExpr> fields = check_each_field(
+      context, written, type,
+      [&](const Syntax& one, std::size_t) { return check_whole(context, one, over); });
+  const std::optional<Shape>& shape = type.shape;
+  const bool has_joined = type.has_joined_regions;
   if (!shape) {
     const Expr* value = std::get_if<Expr>(&fields[0].entity);
     const bool has_parts =
@@ -264,13 +290,16 @@ ArrayExpr check_parts(Context& context, const Syntax& written) {
 
 Entity check_tuple_or_group(Context& context, const Syntax& written,
                             const std::function<Expr()>& plain) {
-  if (!context.names.pass || context.names.pass->tuples == Tuples::elements) return plain();
+  const Reading reading = written.expansion ? written.expansion->part.reading : Reading::value;
+  if (reading == Reading::group) return check_group(context, written).entity;
+  if (reading == Reading::elements) return check_elements(context, written);
+  if (!context.names.typing || context.names.typing->tuples == Tuples::elements) return plain();
   return TupleChecker(context, written).check(plain);
 }
 
 std::optional<Temporarily<Tuples>> wanting_elements(Context& context) {
-  if (!context.names.pass) return std::nullopt;
-  return std::optional<Temporarily<Tuples>>(std::in_place, context.names.pass->tuples,
+  if (!context.names.typing) return std::nullopt;
+  return std::optional<Temporarily<Tuples>>(std::in_place, context.names.typing->tuples,
                                             Tuples::elements);
 }
 

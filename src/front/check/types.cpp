@@ -62,7 +62,7 @@ Type with_wide_integers(const Type& type) {
 Type check_type(Context& context, const syntax::TypeExpr& type) {
   const auto depth = deeper(context, type.span);
   if (type.kind == Kind::name) {
-    const Entity& named = look_up(context, {type.name, type.span}, NameKind::type).entity;
+    const Entity& named = look_up(context, name_of(type), NameKind::type).entity;
     if (const auto* record = std::get_if<RecordName>(&named)) return check_record(context, *record);
     return std::get<Type>(named);
   }

@@ -11,14 +11,29 @@
 #include <variant>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/source.h"
 #include "base/types/type.h"
 
+namespace tessel::check {
+struct Expansion;
+}
+
 namespace tessel::syntax {
 
+/// One declaration of a name.
+using NameId = Id<struct NameTag>;
+/// The declarations of a name that are visible where it is written, innermost first. There may be
+/// several, since a variable hides no function. The parser leaves this to check/resolve.h.
+using Meanings = std::vector<NameId>;
+
 struct Name {
+  /// Of a name that is being declared.
+  NameId id() const { return meanings.at(0); }
+
   std::string text;
   Span span;
+  Meanings meanings;
 };
 
 // clang-format off
@@ -65,6 +80,7 @@ struct Expr {
     function,  // `function`, which has no name.
   };
   bool is_name(std::string_view name) const { return kind == Kind::name && text == name; }
+  bool is_name(NameId id) const { return !meanings.empty() && meanings.front() == id; }
   /// A name, or a tuple of patterns.
   bool is_pattern() const {
     return kind == Kind::name ||
@@ -81,6 +97,9 @@ struct Expr {
   double real = 0;
   int height = 1;  // Of this tree. The parser bounds it, so later stages may recurse.
   std::shared_ptr<const Function> function;
+  Meanings meanings;  // Of a name.
+  /// Only in the checker's copy of a formula for one field. See check/formulas.h.
+  std::shared_ptr<const check::Expansion> expansion;
 };
 
 struct TypeExpr {
@@ -105,6 +124,7 @@ struct TypeExpr {
   std::optional<Expr> extent;
   Storage storage = Storage::automatic;
   std::optional<Expr> border;
+  Meanings meanings;  // Of `name`.
 };
 
 struct Stmt;
@@ -210,7 +230,7 @@ struct Function {
   std::optional<TypeExpr> result;
   Block body;
   std::optional<Name> library;                  // Of an extern function, which has no body.
-  std::map<std::string, Expr> default_regions;  // From `<R = region>`.
+  std::map<std::size_t, Expr> default_regions;  // From `<R = region>`, by place in `generics`.
 };
 
 struct Reduction {
@@ -225,6 +245,7 @@ struct Reduction {
   bool commutative = false;
   std::optional<TypeExpr> state;
   std::optional<Step> identity, accumulate, accumulate_run, combine, finalize;
+  Name whole_state{"state"}, index{"index"};  // The steps see these without a declaration.
 };
 
 struct Record {

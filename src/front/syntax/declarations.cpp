@@ -44,12 +44,12 @@ void parse_variable_group(Cursor& in, Kind kind, Block& block) {
   }
 }
 
-std::vector<Name> parse_generics(Cursor& in, std::map<std::string, Expr>* defaults = nullptr) {
+std::vector<Name> parse_generics(Cursor& in, std::map<std::size_t, Expr>* defaults = nullptr) {
   std::vector<Name> names;
   if (!in.accept("<")) return names;
   in.list_until(">", [&] {
     names.push_back(in.expect_name("a name"));
-    if (defaults && in.accept("=")) (*defaults)[names.back().text] = parse_operand(in);
+    if (defaults && in.accept("=")) (*defaults)[names.size() - 1] = parse_operand(in);
   });
   return names;
 }

@@ -1,0 +1,198 @@
+#include "front/check/field_indices.h"
+
+#include <algorithm>
+
+#include "front/check/captures.h"
+#include "front/check/expressions.h"
+#include "front/check/groups.h"
+#include "front/check/names.h"
+#include "front/tree/walk.h"
+
+namespace tessel::check {
+namespace {
+
+using Kind = Syntax::Kind;
+
+/// The region that `written` moves, thins or resizes; or null.
+const Syntax* region_behind(const Context& context, const Syntax& written) {
+  if (written.op == Operator::in || written.op == Operator::of) return &written.operands[1];
+  if (written.op == Operator::at || written.op == Operator::by) return &written.operands.front();
+  if (written.kind != Kind::call || written.operands.size() < 2) return nullptr;
+  const std::string& callee = written.operands[0].text;
+  const bool resizes = callee == "grow" || callee == "shrink" || callee == "axis";
+  return resizes && is_builtin(context, written.operands[0], NameKind::callable)
+             ? &written.operands[1]
+             : nullptr;
+}
+
+bool gives_several_regions(Context& context, const Syntax& call) {
+  bool several = false;
+  would_pass(context, [&] {
+    const Temporarily domains(context.domains, {});
+    FormulaType type{FormulaType::Kind::regions};
+    const Temporarily innermost(context.names.typing, &type);
+    const Temporarily all(context.names.takes_all_fields, true);
+    several = std::holds_alternative<Region>(check_entity(context, call)) &&
+              std::ranges::any_of(type.parts, [](const auto& part) {
+                return part.second.takes == PartType::Takes::region;
+              });
+  });
+  return several;
+}
+
+std::vector<VariableId> indices_in_force(const Context& context) {
+  std::vector<VariableId> indices;
+  if (context.names.tie) indices = context.names.tie->indices;
+  for (const Scope& scope : context.names.scopes)
+    if (const auto found = scope.find(context.field_indices); found != scope.end())
+      for (const Expr& index : std::get<Expr>(found->second.entity).operands)
+        indices.emplace_back(index.id);
+  return indices;
+}
+
+/// What a call or a reduction is given, directly or by the captures of functions.
+struct Given {
+  void add(const Entity& entity) {
+    if (const auto* group = std::get_if<Group>(&entity))
+      has_generic_group |= group->shape.is_generic;
+    if (const Expr* value = std::get_if<Expr>(&entity)) values.operands.push_back(*value);
+    if (const auto* function = std::get_if<FunctionName>(&entity);
+        function && function->captures && seen.insert(function->captures).second)
+      for (const Capture& capture : *function->captures) add(capture.symbol.entity);
+  }
+
+  TiePointer tie(const Context& context) const {
+    return has_generic_group ? tie_of(context, values) : nullptr;
+  }
+
+  Expr values{Op::make_tuple};
+  bool has_generic_group = false;
+  std::set<Captures> seen;
+};
+
+bool has_generic_region(const syntax::Function& function, const syntax::TypeExpr& array) {
+  return std::ranges::any_of(function.generics, [&](const syntax::Name& generic) {
+    return array.extent && std::ranges::any_of(array.extent->operands, [&](const Syntax& item) {
+             return item.is_name(generic.id());
+           });
+  });
+}
+
+}  // namespace
+
+bool names_several_regions(Context& context, const Syntax& written) {
+  if (const Syntax* region = region_behind(context, written))
+    return names_several_regions(context, *region);
+  if (written.kind == Kind::call) return gives_several_regions(context, written);
+  if (written.kind == Kind::bracket)
+    return std::ranges::any_of(
+        written.operands, [&](const Syntax& item) { return names_several_regions(context, item); });
+  const Symbol* symbol = find_symbol(context, name_of(written), NameKind::anything);
+  return symbol && std::holds_alternative<Group>(symbol->entity);
+}
+
+void tie_to_region(Context& context, VariableId variable, const Syntax& region,
+                   DimensionName name) {
+  TiePointer tie;
+  if (const std::optional<Field> field = field_of(context, region)) {
+    if (field->is_for_one_array && !field->shared_names.contains(name))
+      tie = std::make_shared<const Tie>(Tie{*field});
+  } else if (context.names.tie && names_several_regions(context, region)) {
+    tie = context.names.tie;
+  }
+  if (!tie) return;
+  context.variables[variable].tie = std::move(tie);
+  Symbol& in_force = context.names.scopes.back()
+                         .try_emplace(context.field_indices, Symbol{Expr{Op::make_tuple}})
+                         .first->second;
+  std::get<Expr>(in_force.entity).operands.push_back(read_variable(context, variable));
+}
+
+bool has_field_index(const Context& context) {
+  return (context.names.tie && context.names.tie->is_certain) ||
+         find_local(context, context.field_indices);
+}
+
+TiePointer tie_of(const Context& context, const Expr& value) {
+  const std::vector<VariableId> in_force = indices_in_force(context);
+  TiePointer best;
+  find_expr(value, [&](const Expr& part) {
+    if (part.op != Op::variable) return false;
+    const VariableFacts& facts = context.variables[VariableId(part.id)];
+    const bool counts = facts.origin == Origin::index
+                            ? std::ranges::count(in_force, VariableId(part.id)) > 0
+                            : context.names.tie != nullptr;
+    if (facts.tie && counts) best = facts.tie;
+    return best && best->is_certain;
+  });
+  return best;
+}
+
+TiePointer tie_of_new(const Context& context, Origin origin, const Expr* value) {
+  const TiePointer& own = context.names.tie;
+  if (!own || origin == Origin::index) return nullptr;
+  if (const TiePointer tie = value ? tie_of(context, *value) : nullptr)
+    return own->is_certain ? tie : own;
+  // Anything may be assigned to it later.
+  return origin == Origin::variable ? std::make_shared<const Tie>(Tie{own->field, false}) : nullptr;
+}
+
+bool names_field_index(const Context& context, const Syntax& written) {
+  if (indices_in_force(context).empty()) return false;
+  Given given;
+  for (const auto& [id, use] : used_names(context, written))
+    if (const Symbol* symbol = find_local(context, id)) given.add(symbol->entity);
+  const TiePointer tie = given.tie(context);
+  return tie && tie->is_certain;
+}
+
+void require_certain(const Context& context, const Tie& tie, Span use) {
+  if (!tie.is_certain)
+    throw Mistake("several-fields", use, "{} could be meant for one field, or for all",
+                  quote(context, use))
+        .note("it is used with an element of one field, or with a `var` that may hold its index")
+        .help(
+            "for the one field, pass the index too; for all, compute this first, outside the "
+            "function");
+}
+
+void tie_call(Context& context, FunctionName& callee, Arguments& arguments, const Syntax& call) {
+  const std::vector<VariableId> in_force = indices_in_force(context);
+  if (in_force.empty()) return;
+  Given given;
+  given.add(callee);
+  for (const auto& argument : arguments)
+    if (argument) given.add(argument->entity);
+  const TiePointer found = given.tie(context);
+  if (!found) return;
+  const bool has_index = follows_index(given.values, in_force) ||
+                         (context.names.tie && context.names.tie->is_certain && found->is_certain);
+  const Field& field = found->field;
+  callee.tie = std::make_shared<const Tie>(Tie{field, has_index, in_force});
+  if (FormulaType* type = context.names.typing; type && type->shape)
+    type->parts[&call].takes = PartType::Takes::elements;
+  // A parameter that is one array can only mean the one field.
+  for (std::size_t i = 0; i < arguments.size(); ++i) {
+    std::optional<ArrayExpr>& argument = arguments[i];
+    const syntax::TypeExpr& type = callee.syntax->parameters[i].type;
+    if (!argument || type.kind != syntax::TypeExpr::Kind::array) continue;
+    const Group* group = group_in(*argument);
+    if (!group || !group->shape.is_generic || has_generic_region(*callee.syntax, type)) continue;
+    const Temporarily inside(context.names, names_around(callee));
+    argument->entity = one_field(context, *group, argument->span);
+  }
+}
+
+std::string key_of_ties(const Context& context, const TiePointer& tie,
+                        std::span<const Expr> values) {
+  if (!tie) return "";
+  std::string key =
+      fmt::format("{} {} {:d}:", shape_key(tie->field.shape), tie->field.number, tie->is_certain);
+  for (const Expr& value : values) {
+    const TiePointer own = tie_of(context, value);
+    key += own ? fmt::format("{} {:d};", own->field.number, own->is_certain) : ";";
+  }
+  return key;
+}
+
+}  // namespace tessel::check

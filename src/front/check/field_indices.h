@@ -1,0 +1,38 @@
+// In `[i in R] y = ...`, where R has a region for each field, `i` is an index of one field.
+//
+// One rule follows from that: a reduction or a call that uses such an index stays within its field,
+// and one that does not covers all the fields. A function that is given the index is *tied* to the
+// field, and the rule holds inside it too. So `x[k] / sum(x)` means the same there as written out.
+#pragma once
+
+#include "front/check/binding.h"
+
+namespace tessel::check {
+
+/// Whether the bracket has a region of each field, as with a generic whose array is a group.
+bool names_several_regions(Context& context, const Syntax& written);
+
+/// Ties `variable`, which runs over `region`, to that region's field if it has one. An index is
+/// then in force until the end of the innermost scope.
+void tie_to_region(Context& context, VariableId variable, const Syntax& region, DimensionName name);
+/// Whether an index of one field is in force, or has been given to the present function.
+bool has_field_index(const Context& context);
+
+/// Null unless the value depends on an index of one field.
+TiePointer tie_of(const Context& context, const Expr& value);
+/// That of a variable which is made of `value`, if it has one.
+TiePointer tie_of_new(const Context& context, Origin origin, const Expr* value);
+
+/// Whether `written` names both an index of one field and a group over a generic region.
+bool names_field_index(const Context& context, const Syntax& written);
+/// Throws unless `use` is surely meant for the one field.
+void require_certain(const Context& context, const Tie& tie, Span use);
+
+/// Ties `callee` to a field, if it gets an index of that field and a group over a generic region,
+/// as arguments or by what it, or a function among them, has captured.
+void tie_call(Context& context, FunctionName& callee, Arguments& arguments, const Syntax& call);
+/// Equal for calls whose values are tied alike.
+std::string key_of_ties(const Context& context, const TiePointer& tie,
+                        std::span<const Expr> values);
+
+}  // namespace tessel::check
