@@ -5,13 +5,17 @@ Lines, files and restart points each had their own idea of how far a job had com
 
 | Rule | Where it is decided |
 |---|---|
-| The checkpoint is of the log's history | `job::is_of_history`; for a directory that lacks a change, `Watcher::recall` |
-| A change follows what cannot be taken back | `Frontier`, and the publisher's log |
-| What is taken back is taken back whole | `SavedOutputs::put_back` for files, and `make_room_for_changes` for lines |
+| The checkpoint is of the log's history | `job::kinship` |
+| A change follows what cannot be taken back | `life::Frontier`, and `life::beyond_all_shown` |
+| What is taken back is taken back whole, and no result is computed again unasked | `life::take_up` |
 | A superseded run changes nothing | `JobState::is_superseded` |
 | Status 0 means that all is published | `Publisher::finish`, with its counts |
-| No result is computed again unasked | `life::rerun_of` |
-| One machine is like many | `settle`, `finish_publishing`, `BuildHold` |
+| A directory is given to another job only if that loses nothing | `launch/reuse.cpp` |
+
+## One machine is like many
+
+At first a job on one machine had its own record of its changes, in its restart point and then in `job.history`, and its own judge of reruns. Checks of those fixes found four ways to lose a tunable's value, and each fix was one more case.
+Now its changes are facts, `job.json` has its first values, and `take_up` serves both. One difference is left on purpose: [which values let a finished job go on](bugs/finished_job_on_one_machine_starts_over.md).
 
 ## The files of a failed job
 
@@ -33,15 +37,15 @@ Now only a lower count is a backup, and the output directory gets its count when
 
 ## A limit that comes too late
 
-Finding the iteration at which a loop was left would need the compiler, the snapshot and the summary to carry it, and a checkpoint at or before it. We chose a static test, `spent_tunables`, and a run from the start.
+Finding the iteration at which a loop was left would need the compiler, the snapshot and the summary to carry it, and a checkpoint at or before it. We chose a static test, `limits_of_loops`, and a run from the start.
 It is wrong on the slow side: a later loop that never ran costs a run from the start too.
 
 Two guesses were wrong, and a check of the fix showed both. Placing the change where the previous one fell missed a loop that was over by then. Making the whole change at the start moved its other values too.
-Now only the late tunables get new first values, and every other change keeps its place.
+A third gave new first values only to the late tunables, and [left another limit at an iteration that no longer came](bugs/lowered_first_limit_prints_a_result_of_old_values.md). Now all limits hold from the start, and every other change keeps its place.
 
 ## Restart points
 
-A point that does not fit the command is refused. One whose input or library has changed, or that is damaged, is not: 0.2.0 documents a run from the beginning there, and its result is right. The point is renamed, not removed.
+A point that does not fit is refused. At first one with a changed input [was only set aside](bugs/changed_input_sets_a_restart_point_aside.md).
 
 A job on one machine now keeps the publisher's log. That costs a third sync for each write, and a few at its end.
 
@@ -49,7 +53,25 @@ A job on one machine now keeps the publisher's log. That costs a third sync for 
 
 They are in the facts' names, so one listing still reads them all. A name without one is of format 1. Stores did not change, so they keep their number, and the directory has its own.
 
-## What was not done
+## The simulator
 
-The review proposed one fact for a history's lines, writes and changes, and a simulator that runs `Visit::prepare` with the real publisher. Neither was built: the simulator only gained keepers that lose their lock.
-In its place `tests/launch/test_random_lives.py` gives real jobs seeded kills, stops, errors, changes, lost disks and reruns, and checks the files against the log. 24 seeds were clean.
+| Option | Verdict |
+|---|---|
+| One fact for a history's lines, writes and changes | Not built. Lines and writes come too often for a file each, and the publisher's log is what makes a rename safe |
+| Run `Visit::prepare` on a fake file system | Not built. It also compiles, locks and asks machines |
+| **Put the decisions and their order in `life/`, behind small interfaces** | Chosen. `tessel-simulator histories` runs them with the real publisher, at about 4 ms a seed |
+
+Its first 20,000 seeds found four bugs:
+- [a failure in the first added iteration](bugs/failure_in_the_first_added_iteration_cannot_be_mended.md) could not be mended;
+- nor could a job on one machine that was killed between a write and the failure in the same iteration. A change now falls no later than the failure;
+- a count was used again after a take-back, so a restored output directory passed;
+- a directory that was restored with a change pending could place a second one before its checkpoint.
+
+`tests/faults/test_simulated_histories.py` takes these fixes and the earlier ones out, one at a time, and the simulator must object.
+
+The referee excuses three things, which the system cannot tell or do:
+- An output directory that comes back with the job's present count, or none, passes for one that its user has changed. The lost files are named, and the status is 0.
+- So may one from another fork, if the job's directory has been restored too.
+- If others add to an HDF5 file that a job wrote as it failed, and the job is then resumed without a change, those writes stand. A later change follows them, which may be too late.
+
+The run itself is a sketch there, as are the coordinator's placing of a change and the refusal of a copy whose original still exists. `tests/unit/simulator/tuning_test.cpp` and `tests/launch/test_random_lives.py` run the real ones.

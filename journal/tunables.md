@@ -63,10 +63,9 @@ Arguments and loops' upper ends are computed again after each `Iteration`. A `le
 
 ## On one machine
 
-A restart point already takes the log back to itself, so a change simply falls on it. The point's record has the first values and the changes, and is written again before the workers start.
-Without that, a kill before the next point would bring the old value back.
+At first a change simply fell on the restart point, whose record had the first values and the changes. Now [they are facts there too](one-history.md).
 
 ## Left out
 
-- On one machine a job must be stopped for a change, and cannot go on once it has finished. `tessel status` does not list its changes.
+- On one machine a job must be stopped for a change.
 - The simulator's random schedules have no changes. Only its staged tests do.

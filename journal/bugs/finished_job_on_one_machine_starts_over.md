@@ -1,13 +1,13 @@
-# A finished job on one machine starts over when its limit is raised
+# A finished job on one machine started over when its limit was raised
 
-**Showed.** It computes every iteration again. The answer is right.
+**Found by.** A review of the manual.
 
-**Cause.** It keeps no restart point once it has finished, and a short job never makes one.
+**Showed.** It computed every iteration again. The answer was right.
 
-**Fix.** Open. Going on would also change what any other new value means there, which now holds from the start, as 0.2.0 documents.
+**Cause.** It kept no restart point once it had finished, and its changes had a record of their own.
 
-**Cost.** The iterations already made.
+**Fix.** A job with tunables keeps its last point, and is taken up by the code that serves many machines. It goes on only if an `int` that ends its last loop is raised. Any other value still holds from the start, as 0.2.0 documents: one rule for both would have turned a loop over `--set damping=...` into the first run's result, with status 0.
 
-**Test.** In `tests/launch`, test_finished_jobs.py: `test_a_finished_job_on_one_machine_goes_on_when_its_limit_is_raised`.
+**Cost.** The point's room on the disk, until the directory is removed. A job that was shorter than one `--save-period` has no point, and repeats that much.
 
-**Found by** a review of the manual.
+**Test.** In `tests/launch/test_finished_jobs.py`: `test_a_finished_job_on_one_machine_goes_on_when_its_limit_is_raised`.

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from held import SIMULATED, printed
-from lives import ONE_MACHINE, on_one_and_on_two, run_and_kill
+from lives import ONE_MACHINE, on_one_and_on_two, run_and_kill, step_until_saved
 from support import facts, wait_until
 
 UPDATING = "input model: [0..?] f64\niterate k in 0..60 { model += 1 }\nprint max(model)\noutput model\noutput other = model"
@@ -123,11 +123,29 @@ def test_a_change_during_such_a_run_does_not_wait_for_the_old_end(held):
     assert np.load(held.out / "u0.npy")[0] < 100
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/finished_job_on_one_machine_starts_over.md")
-def test_a_finished_job_on_one_machine_goes_on_when_its_limit_is_raised(tessel):
-    tessel.write("tunable limit = 130\nvar u: [0..9] int\niterate k in 0..limit { u += 1 }\nprint max(u)")
-    run(tessel)
-    assert "resumed from" in run(tessel, "--set", "limit=140").stderr
+def test_a_finished_job_on_one_machine_goes_on_when_its_limit_is_raised(held):
+    held.write('tunable limit = 130, step = 1\nvar u: [0..9] int\nwrite u to "first.npy"\nwrite u to "back.npy"\n'
+               'iterate k in 0..limit { read u from "back.npy"; u += step + held(k); write u to "back.npy"; print k }\nprint max(u)\noutput u')
+    first = held.submit(*ONE_MACHINE)
+    step_until_saved(held, 1)
+    held.allow()
+    first.wait()
+    for limit, step, resumptions in (140, 1, 1), (150, 1, 2), (120, 1, 2), (120, 2, 2):
+        result = held.submit(*ONE_MACHINE, f"--set=limit={limit}", *[f"--set=step={step}"] * (step > 1)).wait()
+        assert result.stdout == "".join(f"{line}\n" for line in [*range(limit), limit * step]) == (held.job / "log").read_text()
+        assert {path.name: np.load(path)[0] for path in held.out.iterdir()} == {"first.npy": 0, "back.npy": limit * step, "u.npy": limit * step}
+        assert len(held.events("resumed")) == resumptions
+
+
+def test_its_last_point_stands_in_no_other_jobs_way(held):
+    held.write("tunable limit = 130\nvar u: [0..9] int\niterate k in 0..limit { u += 1 + held(k) }\nprint max(u)")
+    k = run_and_kill(held, 1, *ONE_MACHINE)
+    first = held.submit(*ONE_MACHINE, "--set", "limit=140")
+    step_until_saved(held, k)
+    held.allow()
+    first.wait()
+    held.write("tunable limit = 3\nprint limit")
+    assert held.submit(*ONE_MACHINE).wait().stdout == "3\n" and not (held.job / "restart.point").exists()
 
 
 def test_a_raised_limit_needs_no_new_start_in_a_job_that_reads_its_own_file(tessel):
@@ -179,7 +197,9 @@ def test_also_at_a_restart_point(held):
     run_and_kill(held, 1, *ONE_MACHINE)
     install_library(held.tessel, 2)
     held.allow()
-    assert held.submit(*ONE_MACHINE).wait().stdout == "600\n"
+    assert "libgain.so has changed" in held.submit(*ONE_MACHINE).wait(75).stderr
+    held.tessel.environment["LD_LIBRARY_PATH"] = str(held.directory / "lib1")
+    assert held.submit(*ONE_MACHINE).wait().stdout == "300\n" and held.events("resumed")
 
 
 def test_a_failed_job_may_get_a_mended_input_but_not_one_that_its_checkpoint_rests_on(tessel, tmp_path):
@@ -259,7 +279,7 @@ def test_a_rerun_on_one_machine_keeps_its_tunables_if_resized_or_killed(held):
     held.allow()
     assert held.submit().wait().stdout == "100\n" and held.submit("--set", "limit=140").wait().stdout == "140\n"
     words = ["run", "held.tsl", "--job", "job", "--output", "out", "-n", 5]
-    assert held.tessel(*words, status=None).returncode in (1, 75)
+    assert held.tessel(*words).stdout == held.submit().wait().stdout == "140\n"
     (held.out / "u.npy").unlink()
     held.tessel.write("", "trace")
     held.allow(0)
@@ -270,7 +290,6 @@ def test_a_rerun_on_one_machine_keeps_its_tunables_if_resized_or_killed(held):
     assert held.submit().wait().stdout == "140\n"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/lowered_first_limit_prints_a_result_of_old_values.md")
 def test_lowering_a_first_limit_after_a_second_was_raised_prints_one_result(tessel):
     tessel.write("tunable first = 30, second = 30\nvar u: [0..9] int\n"
                  "iterate k in 0..first { u += 1 }\niterate k in 0..second { u += 1000 }\nprint max(u)")
@@ -279,9 +298,45 @@ def test_lowering_a_first_limit_after_a_second_was_raised_prints_one_result(tess
     assert run(tessel, *SIMULATED, "--set", "first=10").stdout == "40010\n"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/trap_nan_rerun_forgets_its_tunables.md")
-def test_a_rerun_on_one_machine_with_another_option_does_not_forget_its_tunables(tessel):
+def test_nor_does_a_change_that_the_shorter_run_never_comes_to(tessel):
+    tessel.write("tunable first = 30, scale = 1\nvar u: [0..9] int\n"
+                 "iterate k in 0..first { u += 1 }\niterate k in 0..3 { u += 1000; print k }\nprint scale * max(u)")
+    run(tessel, *SIMULATED)
+    run(tessel, *SIMULATED, "--set", "scale=2")
+    assert run(tessel, *SIMULATED, "--set", "first=10").stdout == "0\n1\n2\n6020\n"
+
+
+OTHER_OPTIONS = ["-n 2 --trap-nan", "-n 2 --checkpoint off", "-n 2 --tiles 4", "-n 3"]
+
+
+@pytest.mark.parametrize("options", OTHER_OPTIONS)
+def test_a_rerun_on_one_machine_with_another_option_does_not_forget_its_tunables(tessel, options):
     tessel.write("tunable limit = 30\nvar u: [0..9] f64\niterate k in 0..limit { u += 1 }\noutput u")
-    run(tessel, "--set", "limit=40")
-    run(tessel, "--trap-nan", status=None)
+    for words in "-n 2 --set limit=35", "-n 2 --set limit=40", options, options:
+        tessel("run", "program.tsl", "--job", "job", *words.split())
     assert [np.load(path)[0] for path in tessel.directory.rglob("u.npy")] == [40]
+
+
+@pytest.mark.parametrize("options", OTHER_OPTIONS)
+def test_nor_is_it_applied_to_its_own_result(tessel, tmp_path, options):
+    tessel.write(UPDATING)
+    np.save(tmp_path / "model.npy", np.zeros(4))
+    run(tessel)
+    assert "model.npy" in tessel("run", "program.tsl", "--job", "job", *options.split(), status=75).stderr
+    assert run(tessel).stdout == "60\n" and np.load(tmp_path / "model.npy")[0] == 60
+
+
+@on_one_and_on_two
+def test_a_requeued_script_repeats_no_stage_and_drops_none(tessel, machines):
+    tessel.write("tunable gain = 0\nvar u: [0..9] int\niterate k in 0..3 { u += 1 }\nprint gain * max(u)")
+    for requeues, gain, printed_gain in (0, 1, 1), (0, 2, 2), (1, 1, 2), (1, 2, 2), (1, 1, 1):
+        slurm = {"SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": str(requeues)}
+        assert run(tessel, *machines, f"--set=gain={gain}", env=slurm).stdout == f"{3 * printed_gain}\n"
+
+
+@on_one_and_on_two
+def test_a_job_that_fails_in_its_first_added_iteration_can_be_mended(tessel, machines):
+    tessel.write("tunable limit = 30, most = 30\nvar u: [0..9] int\niterate k in 0..limit { u += 1; assert k < most }\nprint max(u)\noutput u")
+    run(tessel, *machines)
+    run(tessel, *machines, "--set", "limit=40", status=1)
+    assert run(tessel, *machines, "--set", "most=40").stdout == "40\n"

@@ -116,6 +116,14 @@ def test_and_every_line_that_was_shown(held, machines):
     assert held.submit(*machines, "--set", "step=2").wait().stdout.startswith(f"{run.stdout}{k + 2}\n")
 
 
+@on_one_and_on_two
+def test_no_line_is_shown_before_the_frontier_is_synced(held, machines):
+    held.write(PRINTING)
+    run = held.submit(*machines, env=held.failing("sync", "job.frontier"))
+    step_until_saved(held, 1)
+    assert run.stdout == (held.job / "log").read_text() == ""
+
+
 def test_a_change_that_follows_the_last_line_is_not_dropped(held):
     held.write('tunable limit = 100\nvar u: [0..9] int\niterate k in 0..limit { u += 1 + held(k) }\nprint max(u)\nu += held(1000 + max(u))\noutput u')
     run = held.submit(*ONE_MACHINE)

@@ -1,6 +1,7 @@
 """A job with `--job` on one machine goes on from its last restart point."""
 
 import os
+import shutil
 import signal
 import subprocess
 
@@ -192,18 +193,23 @@ assert hold(total) == 0""")
 
 
 @pytest.mark.parametrize("change", ["input", "point", "lines", "copy"])
-def test_it_starts_afresh_and_says_why(local, change):
+@pytest.mark.parametrize("cure", ["undone", "removed"])
+def test_a_point_that_does_not_fit_is_refused_and_kept(local, change, cure):
     local.reach_a_point(after=1)
-    local.kill()
+    point = local.kill()
+    before = {path: path.read_bytes() for path in [local.directory / "first.npy", *local.folder.glob(f"*{change}")]}
     if change == "input":
         np.save(local.directory / "first.npy", np.arange(5000)[::-1])
     for path in local.folder.glob(f"*{change}"):
         path.write_bytes(path.read_bytes()[:5])
-    result = local.start().wait()
-    reason = {"input": "first.npy has changed"}.get(change, "is damaged")
-    assert "starting from the beginning" in result.stderr and reason in result.stderr
-    assert result.stdout == local.undisturbed() and not local.events("resumed")
-    assert list(local.folder.parent.glob("restart.point.unused-*/point"))
+    assert {"input": "first.npy has changed"}.get(change, "is damaged") in local.start().wait(75).stderr
+    if cure == "removed":
+        shutil.rmtree(local.folder)
+    else:
+        for path, contents in before.items():
+            path.write_bytes(contents)
+    assert local.start().wait().stdout == local.undisturbed()
+    assert [event["iteration"] >= point for event in local.events("resumed")] == [True] * (cure == "undone")
 
 
 @pytest.mark.parametrize("option", ["--set=start=2", "--tiles=3", "--output=other", "--checkpoint=off", "--pieces", "--no-fusion"])

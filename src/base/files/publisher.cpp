@@ -32,6 +32,20 @@ std::string name_several(const std::vector<std::string>& names) {
 
 }  // namespace
 
+std::string Destinations::folder_of(const std::string& path) {
+  return directory_of(target_of(path));
+}
+
+std::optional<std::int64_t> Destinations::count_in(const std::string& folder,
+                                                   const std::string& job) {
+  return read_count(count_path(folder, job));
+}
+
+bool Destinations::set_count(const std::string& folder, const std::string& job,
+                             std::int64_t count) {
+  return write_count(count_path(folder, job), count);
+}
+
 void Publisher::hear(std::vector<job::Output> writes) {
   std::ranges::sort(writes, {}, &job::Output::number);
   if (highest_heard_ == 0 && !writes.empty()) begin_count();  // There may have been no directory.
@@ -121,17 +135,16 @@ void Publisher::keep_counts(const std::string& job, const std::string& output_di
 }
 
 void Publisher::begin_count() {
-  const std::string path = count_path(output_directory_, counted_job_);
-  if (counted_job_.empty() || read_count(path)) return;
+  if (counted_job_.empty() || destinations_.count_in(output_directory_, counted_job_)) return;
   read_log();
-  write_count(path, highest_count_ + (in_doubt_ ? 1 : 0));
+  destinations_.set_count(output_directory_, counted_job_, highest_count_ + (in_doubt_ ? 1 : 0));
 }
 
 /// One that has no count has been emptied or made anew by its user.
 bool Publisher::is_put_back(const std::string& directory) const {
   const auto known = counts_.find(directory);
   if (known == counts_.end() || counted_job_.empty()) return false;
-  const std::optional<std::int64_t> found = read_count(count_path(directory, counted_job_));
+  const std::optional<std::int64_t> found = destinations_.count_in(directory, counted_job_);
   return found && *found < known->second;
 }
 
@@ -145,12 +158,15 @@ void Publisher::remove_counts() {
 Publisher::Counts Publisher::raise_counts(const std::string& path) const {
   Counts raised;
   if (counted_job_.empty()) return raised;
-  std::set<std::string> directories{directory_of(target_of(path))};
+  std::set<std::string> directories{destinations_.folder_of(path)};
   if (path.starts_with(output_directory_ + "/")) directories.insert(output_directory_);
   // One number for all, since two names may lead to one directory.
-  const std::int64_t next = highest_count_ + 1;
+  std::int64_t next = highest_count_ + 1;
+  // The log may have been taken back, and a backup may have any number that was ever used.
   for (const std::string& directory : directories)
-    if (!is_put_back(directory) && write_count(count_path(directory, counted_job_), next))
+    next = std::max(next, destinations_.count_in(directory, counted_job_).value_or(0) + 1);
+  for (const std::string& directory : directories)
+    if (!is_put_back(directory) && destinations_.set_count(directory, counted_job_, next))
       raised[directory] = next;
   return raised;
 }
@@ -162,7 +178,7 @@ std::string Publisher::word_of_put_back(const std::vector<job::Output>& last_wri
     for (const job::Output& write : last_writes) {
       const std::string& path = write.file.path;
       const bool is_inside =
-          path.starts_with(directory + "/") || directory_of(target_of(path)) == directory;
+          path.starts_with(directory + "/") || destinations_.folder_of(path) == directory;
       if (is_inside && has_published(write) && has_departed(write))
         lost.push_back(to_string(Location{path, write.dataset}));
     }

@@ -81,6 +81,11 @@ class Destinations {
   /// Syncs the destination's directory, whether or not the rename was made, and lets others in.
   virtual void settle(const Candidate& candidate) = 0;
 
+  // As in counts.h.
+  virtual std::string folder_of(const std::string& path);
+  virtual std::optional<std::int64_t> count_in(const std::string& folder, const std::string& job);
+  virtual bool set_count(const std::string& folder, const std::string& job, std::int64_t count);
+
   // These two only tidy up, and report nothing.
   virtual void remove(const job::StagedFile& file) = 0;
   /// `is_last` says that the job will write no more.

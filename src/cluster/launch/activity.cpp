@@ -6,7 +6,7 @@
 #include <deque>
 #include <sstream>
 
-#include "cluster/launch/tuning.h"
+#include "cluster/life/changes.h"
 
 namespace tessel::launch {
 namespace {
@@ -42,7 +42,7 @@ Json last_lines(const Ledger& ledger) {
 
 Json changes_of(const Ledger& ledger) {
   Json changes;
-  for (const job::Change& change : changes_in(ledger))
+  for (const job::Change& change : life::changes_in(ledger.book()))
     changes.push_back({{"iteration", change.applied ? Json(*change.applied) : Json()},
                        {"values", change.values}});
   return changes;
@@ -77,7 +77,7 @@ std::string activity_text(const Json& activity) {
     text += rate < 1 ? fmt::format("{:.1f} s an iteration\n", 1 / rate)
                      : fmt::format("{:.1f} iterations a second\n", rate);
   for (const Json& change : activity.value("tunables", Json()))
-    text += fmt::format("{} {}\n", describe_values(change["values"].get<Values>()),
+    text += fmt::format("{} {}\n", life::describe_values(change["values"].get<life::Values>()),
                         change["iteration"].is_null()
                             ? "is asked for"
                             : "after iteration " + change["iteration"].dump());

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "base/encoding.h"
 #include "base/hash.h"
 #include "cluster/launch/display.h"
-#include "cluster/launch/tuning.h"
+#include "cluster/launch/ledger.h"
+#include "cluster/life/changes.h"
 
 namespace tessel::launch {
 namespace {
@@ -23,13 +25,9 @@ bool names_machines(const std::string& word) {
   return option == "--hosts" || option == "--machines" || option == "--simulate-machines";
 }
 
+// An empty file `SLURM_JOB.VALUES.N.REQUEUES` in this folder says that the Slurm job, after so many
+// requeues, has given a command with those values for the Nth time since the last.
 constexpr char kBatchValues[] = "batch-values";
-
-/// The empty file in `kBatchValues` which says that this Slurm job has given a tunable this value.
-std::string name_of_note(const Values::value_type& value) {
-  return fmt::format("{}.{}.{:016x}", std::getenv("SLURM_JOB_ID"), value.first,
-                     hash_text(value.second));
-}
 
 }  // namespace
 
@@ -46,18 +44,29 @@ bool join_batch_job(Request& request) {
 }
 
 void keep_changes_if_requeued(Request& request) {
-  const char* const requeues = std::getenv("SLURM_RESTART_COUNT");
-  if (request.tuned.empty() || !requeues || requeues == std::string_view("0")) return;
-  if (!std::getenv("SLURM_JOB_ID") || request.job_directory.empty() ||
-      !Ledger::is_in(request.job_directory))
+  const char* const batch_job = std::getenv("SLURM_JOB_ID");
+  if (request.tuned.empty() || batch_job == nullptr || request.job_directory.empty()) return;
+  const char* const count = std::getenv("SLURM_RESTART_COUNT");
+  const std::string requeues = count != nullptr ? count : "0";
+  const std::optional<Ledger> ledger = Ledger::is_in(request.job_directory)
+                                           ? std::optional(Ledger::find(request.job_directory))
+                                           : std::nullopt;
+  const std::optional<OwnFolder> folder =
+      ledger ? ledger->folder()->find_folder(kBatchValues) : std::nullopt;
+  const std::vector<std::string> notes = folder ? folder->names() : std::vector<std::string>();
+  std::string command;
+  for (int nth = 1; command.empty() || std::ranges::count(notes, command + requeues) > 0; ++nth)
+    command =
+        fmt::format("{}.{:016x}.{}.", batch_job, hash_text(encoding::encode(request.tuned)), nth);
+  request.batch_note = command + requeues;
+
+  const std::optional<Json> job = ledger ? ledger->description() : std::nullopt;
+  if (!job || std::ranges::none_of(
+                  notes, [&](const std::string& note) { return note.starts_with(command); }))
     return;
-  const Ledger ledger = Ledger::find(request.job_directory);
-  const std::optional<Json> job = ledger.description();
-  const std::optional<OwnFolder> notes = ledger.folder()->find_folder(kBatchValues);
-  if (!job || !notes) return;
-  const auto first = job->at("parameters").get<Values>();
-  for (const auto& value : new_values(request.tuned, first, changes_in(ledger))) {
-    if (!notes->has(name_of_note(value))) continue;
+  const life::Values latest =
+      life::latest_values(job->at("parameters"), life::changes_in(ledger->book()));
+  for (const auto& value : life::new_values(request.tuned, latest)) {
     request.tuned.erase(value.first);
     Display(request).say(fmt::format(
         "the job was requeued, so `{}` keeps its later value, and does not go back to {}",
@@ -66,9 +75,8 @@ void keep_changes_if_requeued(Request& request) {
 }
 
 void note_batch_values(const Request& request) {
-  if (request.tuned.empty() || !request.job_folder || !std::getenv("SLURM_JOB_ID")) return;
-  const OwnFolder notes = request.job_folder->make_folder(kBatchValues);
-  for (const auto& value : request.tuned) notes.replace(name_of_note(value), "");
+  if (request.batch_note.empty()) return;
+  request.job_folder->make_folder(kBatchValues).replace(request.batch_note, "");
   request.job_folder->sync();
 }
 

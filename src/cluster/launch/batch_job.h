@@ -11,7 +11,8 @@ namespace tessel::launch {
 bool join_batch_job(Request& request);
 
 /// A requeued command repeats the values with which it was submitted. This takes out of the request
-/// those that the same Slurm job has given before, so that they undo no later change.
+/// those of a command that the same Slurm job gave before its requeue, so that they undo no later
+/// change.
 void keep_changes_if_requeued(Request& request);
 
 /// Notes that this Slurm job has given the request's values. Expects them to be in the directory.

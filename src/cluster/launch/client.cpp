@@ -2,7 +2,8 @@
 
 #include "base/encoding.h"
 #include "cluster/launch/identity.h"
-#include "cluster/launch/tuning.h"
+#include "cluster/launch/ledger.h"
+#include "cluster/life/changes.h"
 #include "cluster/node/input_list.h"
 #include "cluster/protocol/timing.h"
 
@@ -38,7 +39,7 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job,
                            .hash = terms_hash(request),
                            .reception = {job.submitter.addresses, keeper},
                            .is_tunable = job.is_tunable};
-  if (job.is_tunable) terms.changes = changes_in(Ledger(request.job_folder));
+  if (job.is_tunable) terms.changes = life::changes_in(Ledger(request.job_folder).book());
   if (request.archive.empty() || !terms.saves) return terms;
   terms.archive = std::filesystem::absolute(request.archive) / ("job-" + job.name);
   return terms;

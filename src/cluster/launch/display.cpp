@@ -10,7 +10,7 @@
 #include "base/wording.h"
 
 #include "base/thresholds.h"
-#include "cluster/launch/tuning.h"
+#include "cluster/life/changes.h"
 
 namespace tessel::launch {
 namespace {
@@ -111,7 +111,7 @@ std::string Display::sentence_for(const Json& event) const {
   }
   if (name == "tuned")
     return fmt::format("after iteration {}, {}", iteration,
-                       describe_values(event["values"].get<Values>()));
+                       life::describe_values(event["values"].get<life::Values>()));
   if (request_.quiet) return "";
   if (name == "started") return started_sentence(event, request_);
   if (name != "finished") return "";

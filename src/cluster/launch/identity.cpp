@@ -176,18 +176,6 @@ void require_same_job(const Request& request, Json earlier, Approach approach) {
   const Json now = describe(request);
   if (approach == Approach::rerun) earlier["output"] = now["output"];
   const bool is_local = !earlier.value("checkpoints", false) && approach != Approach::attach;
-  // A restart point has the history of the tunables itself.
-  for (const std::string& name : is_local ? request.tunables : std::set<std::string>()) {
-    earlier["parameters"].erase(name);
-    if (now["parameters"].contains(name)) earlier["parameters"][name] = now["parameters"][name];
-  }
-  for (const auto& [name, value] : request.tuned)
-    if (!earlier.value("checkpoints", false) && earlier.at("parameters").value(name, "") != value)
-      throw Refusal(
-          fmt::format("`{}` cannot change while this job runs, because a change takes effect at a "
-                      "checkpoint, and the job has none. On one machine, stop it first: it then "
-                      "goes on from its restart point",
-                      name));
   if (const auto found = changes(earlier, now); !found.empty()) {
     throw Refusal(fmt::format(
         "refusing to resume the job in {}, because it would not be the same job:\n  - {}\n"
@@ -331,6 +319,14 @@ std::string name_of_build_hold(const Request& request) {
   return hexadecimal(hash_text(folder.read("job.id").value_or(""), status ? status->st_ino : 0));
 }
 
+bool is_same_computation(const Request& request, const Json& earlier) {
+  const auto fixed_part = [&](Json description) {
+    for (const std::string& name : request.tunables) description["parameters"].erase(name);
+    return std::pair(description.at("program_hash"), description.at("parameters"));
+  };
+  return fixed_part(describe(request)) == fixed_part(earlier);
+}
+
 bool has_same_terms(Request request, const Json& running) {
   try {
     settle(request, running, Approach::attach);
@@ -402,9 +398,6 @@ void settle(Request& request, const std::optional<Json>& earlier, Approach appro
   if (earlier) {
     Json before = *earlier;
     recall_tunables(request, before.at("parameters"));
-    // On one machine job.json has the latest values, and the restart point has their history.
-    if (!before.value("checkpoints", false) && approach != Approach::attach)
-      for (const auto& [name, value] : request.tuned) job.parameters[name] = value;
     job.first_period_s = before.value("first_save_period", job.first_period_s);
     if (!before.value("first_terms", "").empty()) request.first_terms = fixed_terms_hash(before);
     if (approach != Approach::attach) follow_move(request, before);

@@ -169,19 +169,6 @@ std::optional<job::Input> missing_input(const Ledger& ledger) {
   return std::nullopt;
 }
 
-Results results_of(const job::Summary& summary) {
-  using enum life::LostOutputs;
-  Results results{job::last_writes(summary.contents)};
-  std::set<std::int64_t> lost;
-  for (const job::Output& output : files::no_longer_held(summary.contents)) {
-    lost.insert(output.number);
-    results.lost = std::max(results.lost, output.iteration < summary.iterations ? earlier : last);
-  }
-  std::erase_if(results.standing,
-                [&](const job::Output& write) { return lost.contains(write.number); });
-  return results;
-}
-
 std::optional<std::string> HeardInputs::hear(const std::vector<job::Input>& inputs) {
   for (const job::Input& input : inputs) {
     if (const job::Input* earlier = job::contradiction(known_, input))

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "cluster/launch/ledger.h"
-#include "cluster/life/history.h"
 #include "cluster/node/input_list.h"
 
 namespace tessel::launch {
@@ -31,13 +30,6 @@ void remember_outputs(const Ledger& ledger, const job::Summary& summary);
 
 /// One that the job has read, and that this machine does not have. Only the machines may ever have.
 std::optional<job::Input> missing_input(const Ledger& ledger);
-
-/// A finished job's last writes.
-struct Results {
-  std::vector<job::Output> standing;  // Those that their files still hold.
-  life::LostOutputs lost = life::LostOutputs::none;
-};
-Results results_of(const job::Summary& summary);
 
 /// Lists the inputs of which the keeper hears.
 class HeardInputs {

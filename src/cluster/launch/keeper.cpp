@@ -21,7 +21,8 @@
 #include "cluster/launch/reception.h"
 #include "cluster/launch/renaming.h"
 #include "cluster/launch/status.h"
-#include "cluster/launch/tuning.h"
+#include "cluster/life/changes.h"
+#include "cluster/life/history.h"
 #include "cluster/life/keeping.h"
 #include "cluster/net/background.h"
 #include "cluster/net/frames.h"
@@ -75,6 +76,7 @@ class Keeper {
     const net::Wait timer = loop_.every(100ms, [this] {
       const auto job = ledger_.book().state_if_readable();
       if (job && client_ && job->tunings.size() > client_->watcher().changes()) pass_on_changes();
+      writer_.show_lines();
       hear(hears::Tick{job, writer_.has_lost_directory()});
     });
     const net::Wait beat = loop_.every(1s, [this] { writer_.beat(); });
@@ -137,7 +139,7 @@ class Keeper {
   protocol::Watcher::Told told() {
     protocol::Watcher::Told told{synced_lines_, ledger_.last_told_save()};
     if (request_.saves() && !request_.tunables.empty())
-      told.frontier = Frontier(ledger_.folder()).place().after({publishing_.beyond_published()});
+      told.frontier = life::beyond_all_shown(Frontier(ledger_.folder()), publishing_.publisher());
     // A user who starts the nodes again by hand means the job to go on.
     if (writer_.found().run == request_.run && request_.machines.launcher != Launcher::user)
       for (const std::uint64_t keeper : writer_.found().keepers)
@@ -174,7 +176,7 @@ class Keeper {
   }
 
   void pass_on_changes() try {
-    const job::Changes changes = changes_in(ledger_);
+    const job::Changes changes = life::changes_in(ledger_.book());
     ledger_.book().sync();  // The command may not have got so far.
     for (protocol::Watcher& watcher = client_->watcher(); watcher.changes() < changes.size();)
       watcher.add_change(changes[watcher.changes()]);
@@ -183,7 +185,7 @@ class Keeper {
   }
 
   std::optional<std::string> on_change(std::size_t number, const job::Change& change) try {
-    record_change(ledger_, number, change);
+    life::record_change(ledger_.book(), number, change);
     if (change.applied) writer_.event(tuned_event(change));
     return std::nullopt;
   } catch (const WorldError& error) {
@@ -194,7 +196,8 @@ class Keeper {
   }
 
   std::optional<job::Changes> on_recalled(const job::Changes& made) try {
-    const job::Changes changes = recall_changes(request_, ledger_, made);
+    const job::Changes changes =
+        life::recall_changes(ledger_.book(), request_.job.parameters, request_.tuned, made);
     writer_.event(
         notice_event("the job's directory was older than its checkpoint, which has given it back "
                      "the changes to the tunables"));

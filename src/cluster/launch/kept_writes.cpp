@@ -2,7 +2,8 @@
 
 #include <fcntl.h>
 
-#include "cluster/launch/saved_outputs.h"
+#include "cluster/launch/attic.h"
+#include "cluster/launch/publishing.h"
 
 namespace tessel::launch {
 namespace {

@@ -14,9 +14,8 @@
 //   published*     see publishing.h
 //   job.frontier   see frontier.h
 //   job.id         random; see `name_of_build_hold`
-//   job.history    see restart/points.h
 //   outputs.kept/  see kept_writes.h
-//   outputs.saved/ see saved_outputs.h
+//   outputs.saved/ see attic.h
 //   nodes/         what the nodes and their launchers wrote to standard error
 //   lock           see below
 //

@@ -49,7 +49,7 @@ void LedgerWriter::open_ledger() {
   }
   received_ = written_;
   logged_ = written_.text();
-  if (request_.saves() && !request_.tunables.empty()) frontier_.emplace(request_.job_folder);
+  if (request_.can_resume() && !request_.tunables.empty()) frontier_.emplace(request_.job_folder);
   lock_ = folder.open("lock", O_RDONLY);
 
   const RunState earlier = ledger_->state().value_or(RunState{});
@@ -126,17 +126,33 @@ void LedgerWriter::note_stake(const protocol::Event& event) {
 void LedgerWriter::lines(const std::vector<std::string>& lines) {
   std::string text;
   for (const std::string& line : lines) text.append(line).push_back('\n');
-  received_.lines += lines.size();
-  received_.bytes += text.size();
+  this->lines(std::ssize(lines), text);
+}
+
+void LedgerWriter::lines(std::int64_t count, std::string_view text) {
+  received_.lines += count;
+  received_.bytes += std::ssize(text);
+  unshown_ += text;
+  if (std::chrono::steady_clock::now() >= next_showing_) show_lines();
+}
+
+void LedgerWriter::show_lines() {
   if (!may_write_log()) return;
-  try {
-    if (frontier_) frontier_->raise({.lines = received_.lines}, Durability::cached);
-  } catch (const WorldError&) {
-    // The log is on the same disk.
+  if (frontier_ && !unshown_.empty()) {
+    constexpr int kWaitsPerSync = 10;
+    const auto began = std::chrono::steady_clock::now();
+    try {
+      frontier_->raise({.lines = received_.lines});
+    } catch (const WorldError&) {
+      return;  // The log is on the same disk.
+    }
+    next_showing_ = began + kWaitsPerSync * (std::chrono::steady_clock::now() - began);
   }
+  const std::string text = std::exchange(unshown_, {});
   const bool is_written = !log_ || log_->append(text);
   if (log_) received_.hash = log_->hash();
   if (is_written) written_ = received_;
+  if (show_ && !text.empty()) show_(text);
 }
 
 void LedgerWriter::lost_lines(std::int64_t count) {
@@ -218,7 +234,7 @@ std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
   std::vector<Json> events;
 
   // Nobody will print these lines again, so a power cut must not take them.
-  lines({});
+  show_lines();
   const bool is_logged = !log_ || received_.lines == 0 || settle_log();
   if (log_ && is_logged && !has_lost_directory()) log_->settle_copy();
   if (!is_logged && outcome.status == ExitStatus::done) {
@@ -270,7 +286,7 @@ bool LedgerWriter::write_state() {
   all_events_.append();
   if (has_lost_directory()) return false;
   if (log_) log_->mend();
-  lines({});
+  show_lines();
   if (is_end_recorded_) return true;
   ++state_.beat;
   {

@@ -20,7 +20,13 @@ class LedgerWriter {
   void event(const Json& event);
   /// Remembers which checkpoint a pause names, for a later `--accept-older`.
   void note_stake(const protocol::Event& event);
+  /// In a job with tunables they wait until the frontier is synced. Many then share one sync, so
+  /// `show_lines` must be called now and then.
   void lines(const std::vector<std::string>& lines);
+  void lines(std::int64_t count, std::string_view text);
+  void show_lines();
+  /// It gets all text that goes to the log.
+  void on_shown(std::function<void(const std::string&)> show) { show_ = std::move(show); }
   void lost_lines(std::int64_t count);
   void progress(std::int64_t iteration, std::int64_t saved);
   void workers(std::vector<int> pids);
@@ -72,6 +78,9 @@ class LedgerWriter {
   std::mutex logged_mutex_;
   std::string logged_;                // For `RunState::logged`.
   std::optional<Frontier> frontier_;  // If it has tunables.
+  std::string unshown_;               // The end of what is received.
+  std::chrono::steady_clock::time_point next_showing_;
+  std::function<void(const std::string&)> show_;
   mutable std::atomic<bool> is_superseded_ = false;
   std::chrono::steady_clock::time_point turn_checked_;
   bool is_end_recorded_ = false;

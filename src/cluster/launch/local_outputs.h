@@ -5,7 +5,7 @@
 #include "base/files/heir.h"
 #include "base/files/user_files.h"
 #include "cluster/launch/display.h"
-#include "cluster/launch/saved_outputs.h"
+#include "cluster/launch/publishing.h"
 #include "cluster/node/output_places.h"
 #include "cluster/node/workers/worker_messages.h"
 

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <fmt/format.h>
 #include <algorithm>
 #include <csignal>
 
@@ -10,13 +11,13 @@
 #include "base/kept_build.h"
 #include "base/overloaded.h"
 #include "base/process.h"
-#include "cluster/launch/batch_job.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/ledger_writer.h"
 #include "cluster/launch/local_host.h"
 #include "cluster/launch/local_outputs.h"
 #include "cluster/launch/restart/points.h"
+#include "cluster/life/changes.h"
 #include "cluster/node/spawning/cores.h"
 #include "cluster/node/spawning/supervisor.h"
 #include "cluster/node/stall_watch.h"
@@ -63,9 +64,6 @@ class Activities {
 
 job::Job job_of(const Request& request) {
   job::Job job = request.job;
-  if (request.keeps_points() && !RestartPoints::is_one_in(*request.job_folder))
-    if (auto history = History::in(*request.job_folder))
-      job.parameters = std::move(history->parameters);
   job.name = files::name_for_own_run();
   job.secret = unique_suffix();
   return job;
@@ -102,7 +100,6 @@ class LocalRun {
     // A bundle starts its helpers from its files, which may be replaced during a long run.
     if (std::getenv(kLauncherVariable)) waits_.push_back(loop_.after(2s, [this] { keep_build(); }));
     if (!request.job_folder) return;
-    note_batch_values(request);
     if (has_point()) keep_build();
     // Until it is synced, the log is kept in memory too.
     waits_.push_back(loop_.every(10s, [this] { writer_.settle_log(); }));
@@ -116,6 +113,7 @@ class LocalRun {
           if (const auto facts = book.state_if_readable(); facts && facts->is_stop_asked(run))
             stop();
           if (writer_.has_lost_directory()) end({ExitStatus::try_later, kRemoved});
+          writer_.show_lines();
           if (points_ && !outcome_ && points_->is_due() && points_->order()) keep_build();
         }));
   }
@@ -133,6 +131,7 @@ class LocalRun {
     writer_.workers(workers_->pids());
     tell_start();
     loop_.run();
+    writer_.show_lines();
     TESSEL_CHECK(outcome_, "the workers ended without finishing the job");
     if (outcome_->status != ExitStatus::done && !failure_.empty())
       tell({protocol::Event::Kind::failed, writer_.state().iteration, failure_});
@@ -154,19 +153,20 @@ class LocalRun {
   /// until all is published.
   Outcome conclude_with_points(Outcome outcome) {
     if (outcome.status == ExitStatus::done &&
-        points_->bring_changes_forward(outcome.summary.iterations))
+        life::bring_changes_forward(node::book_in(request_.job_folder), outcome.summary.iterations))
       outcome = {ExitStatus::try_later,
                  "the job had printed its last lines before it was killed, so the change came too "
                  "late. The same command makes it after the last iteration"};
-    if (outcome.status == ExitStatus::done) points_->record_history();
+    if (outcome.status != ExitStatus::try_later && !request_.tunables.empty())
+      outcome.summary.closing_lines = points_->later_lines();
     if (outcome.status == ExitStatus::done &&
         !(writer_.settle_log() && writer_.record_end(outcome)))
       outcome = {ExitStatus::try_later,
                  "the job has finished, but its log cannot be written; free some space in its "
                  "directory and run the same command again"};
     outcome = outputs_.conclude(outcome);
-    if (outcome.status == ExitStatus::done || is_point_spent_) points_->remove();
-    points_->record_outputs();
+    if (outcome.status == ExitStatus::done) points_->finish();
+    points_->record_outputs(outcome.status != ExitStatus::try_later);
     if (!has_point()) outputs_.remove_counts();
     return outcome;
   }
@@ -210,12 +210,9 @@ class LocalRun {
           .iteration = restart_point(),
           .processes = job_.processes,
           .machines = 1});
-    std::string lines = points_ ? points_->take_earlier_lines() : "";
-    if (lines.empty()) return;
-    display_.print(lines);
-    lines.pop_back();
-    writer_.lines({lines});
+    if (!has_point()) return;
     last_line_ = points_->last_line();
+    writer_.lines(last_line_ + 1, points_->take_earlier_lines());
   }
 
   void tell(const protocol::Event& what) { announce(to_event(what, job_.tiles)); }
@@ -226,24 +223,19 @@ class LocalRun {
   }
 
   void hear(int index, const node::WorkerMessage& message) {
+    if (is_deaf_) return;
     match(
         message,
         [&](const says::Line& line) {
           if (points_) points_->note_line(line);
-          if (!caller_.pid) {
-            writer_.lines({line.text});
-            display_.print(line.text + "\n");
-          }
+          if (!caller_.pid) writer_.lines({line.text});
           last_line_ = line.number;
           idle_seconds_ = 0;
           if (coming_failure_) fail(*std::exchange(coming_failure_, {}));
         },
         [&](const says::Read& read) { points_->note_input(read.inputs.at(0)); },
         [&](const says::Stored& stored) { hear_stored(index, stored); },
-        [&](const says::Applied& applied) {
-          if (points_->note_applied(applied.change, applied.iteration))
-            announce(tuned_event(points_->changes().at(applied.change)));
-        },
+        [&](const says::Applied& applied) { hear_applied(applied); },
         [&](const says::Drafting& drafting) { outputs_.note_folder(drafting.folder); },
         [&](const says::Wrote& wrote) {
           if (writer_.has_lost_directory()) return end({ExitStatus::try_later, kRemoved});
@@ -273,6 +265,18 @@ class LocalRun {
         [](const auto&) {});
   }
 
+  void hear_applied(const says::Applied& applied) try {
+    if (writer_.has_lost_directory()) return end({ExitStatus::try_later, kRemoved});
+    if (points_->note_applied(applied.change, applied.iteration))
+      announce(tuned_event(points_->changes().at(applied.change)));
+  } catch (const WorldError& error) {
+    is_deaf_ = true;
+    end({ExitStatus::try_later,
+         fmt::format(
+             "a change to the job's tunables could not be recorded: {}\nNothing was saved, {}",
+             error.what(), way_on())});
+  }
+
   void hear_stored(int index, const says::Stored& stored) {
     const job::Point before = points_->latest().point();
     if (outcome_ || writer_.has_lost_directory() || !points_->hear(index, stored)) return;
@@ -298,7 +302,9 @@ class LocalRun {
     if (outcome_ && outcome_->status != ExitStatus::done) return;
     if (failed.kind == Kind::mistake) return end({ExitStatus::mistake, failed.text});
     failure_ = failed.text;
-    is_point_spent_ |= failed.kind == Kind::unreadable;
+    if (failed.kind == Kind::unreadable && has_point())
+      return end(
+          {ExitStatus::try_later, RestartPoints::refusal(*request_.job_folder, failure_).what()});
     if (failed.kind == Kind::bug) {
       return end({ExitStatus::bug,
                   failure_ + "\nThis is a bug in Tessel, or in an `extern fn` of the program."});
@@ -310,7 +316,7 @@ class LocalRun {
   }
 
   std::string way_on() const {
-    if (!has_point() || is_point_spent_) return "so the same command starts from the beginning";
+    if (!has_point()) return "so the same command starts from the beginning";
     return "but the same command goes on from the restart point at iteration " +
            std::to_string(restart_point());
   }
@@ -348,7 +354,7 @@ class LocalRun {
   Display& display_;
   LocalOutputs outputs_;
   std::unique_ptr<RestartPoints> points_;  // Null unless it keeps any.
-  bool is_point_spent_ = false;
+  bool is_deaf_ = false;  // What the workers still say rests on a change that is not recorded.
   transport::SharedMemory memory_;
   Activities activities_;
   node::CoreClaim cores_;
@@ -373,6 +379,7 @@ Outcome run_workers(const Request& request, const Work& work, FileDescriptor doo
   LedgerWriter writer(request);
   door.close();
   Display display(request);
+  writer.on_shown([&](const std::string& text) { display.print(text); });
   const Outcome outcome = LocalRun(request, work, writer, display).run();
   for (const Json& event : writer.end(outcome)) display.event(event);
   return outcome;

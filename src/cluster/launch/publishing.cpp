@@ -12,8 +12,9 @@
 #include "base/hash.h"
 #include "base/sealed.h"
 #include "cluster/launch/appended_file.h"
+#include "cluster/launch/attic.h"
+#include "cluster/launch/frontier.h"
 #include "cluster/launch/kept_writes.h"
-#include "cluster/launch/saved_outputs.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/moves.h"
 #include "cluster/node/output_places.h"
@@ -73,12 +74,11 @@ void finish(const Request& request, const std::string& job, files::Publisher& pu
   remove_hidden_files(request.job_folder, job, places_of(request, writes));
 }
 
-/// Empty on one machine.
+}  // namespace
+
 std::string name_of_job(const Request& request) {
   return request.keeps_points() ? "" : node::JobDirectory(request.job_folder).job_name();
 }
-
-}  // namespace
 
 std::vector<job::Output> listed_writes(const node::JobFolder& folder) {
   const life::Book book = node::book_in(folder);
@@ -280,13 +280,9 @@ void Publishing::publish_at_end(const Outcome& outcome) {
   if (outcome.status == ExitStatus::try_later && request_.saves())
     return publisher_.publish(std::max(saved_, outcome.saved.iteration), Merging::now);
   if (may_go_back()) {
-    const std::vector<job::Output> rest =
-        publisher_.publish_saved(std::max(saved_, outcome.saved.iteration));
-    SavedOutputs saved(request_.job_folder, publisher_);
-    for (const job::Output& write : rest) saved.keep(write);
-    saved.record(/*has_published=*/false);
-    publisher_.publish_copies_of_unsaved();
-    saved.record(/*has_published=*/true);
+    Attic attic(request_.job_folder);
+    life::publish_after_failure(publisher_, std::max(saved_, outcome.saved.iteration), attic,
+                                Frontier(request_.job_folder));
   } else {
     publisher_.publish_unsaved();
   }

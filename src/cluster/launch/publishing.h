@@ -57,8 +57,8 @@ class Publishing {
   /// Also now and then without news, since that is when trouble and merges are looked at again.
   void note_saved(std::int64_t iteration);
 
-  /// For before it hears of anything: the first iteration that ends after all that is published.
-  std::int64_t beyond_published() { return publisher_.beyond_published(); }
+  /// For before it hears of anything.
+  files::Publisher& publisher() { return publisher_; }
   /// Likewise, once the keys that name them are synced.
   void begin_counts();
   /// Whether a job that has finished will have to compute an output again.
@@ -108,6 +108,8 @@ void finish_publishing(const Request& request, files::Publisher& publisher,
 std::vector<job::Output> listed_writes(const node::JobFolder& folder);
 /// For an error of that.
 Outcome unpublished(const std::runtime_error& error, bool can_resume);
+/// That of its hidden files. Empty on one machine.
+std::string name_of_job(const Request& request);
 /// For a job that can resume.
 void keep_counts(const Request& request, files::Publisher& publisher);
 /// For a message. Empty if there are none.

@@ -15,6 +15,8 @@
 #include "base/job/job.h"
 #include "base/source.h"
 #include "cluster/life/launcher.h"
+#include "cluster/life/limit.h"
+#include "cluster/life/refusal.h"
 #include "cluster/node/job_folder.h"
 #include "cluster/protocol/reports.h"
 
@@ -45,14 +47,15 @@ struct CallerAddress {
 struct Request {
   job::Job job;  // Its paths are absolute. Zero processes or tiles leave the choice to `settle`.
   std::string program;
-  std::vector<SourceFile> sources;       // It, and then what it imports, but for the library.
-  std::vector<std::string> command;      // The words after `tessel`.
-  std::string variable_table;            // If it saves.
-  std::set<std::string> tunables;        // Those that the program declares.
-  std::set<std::string> spent_tunables;  // Those whose loops are over before its last iteration.
+  std::vector<SourceFile> sources;   // It, and then what it imports, but for the library.
+  std::vector<std::string> command;  // The words after `tessel`.
+  std::string variable_table;        // If it saves.
+  std::set<std::string> tunables;    // Those that the program declares.
+  life::Limits limits;               // Those of them that end loops.
   /// What the command sets them to. `settle` gives `job.parameters` those that the job began with.
   std::map<std::string, std::string> tuned;
   bool has_tuned = false;  // It has asked for those, and never does so again.
+  std::string batch_note;  // See batch_job.h.
   bool fuses = true, flushes_subnormals = false, traps_nan = false;
   std::uint64_t program_hash = 0;        // Of its text and its imports'.
   std::int64_t expected_iterations = 0;  // At most, or 0 if that cannot be told beforehand.
@@ -94,14 +97,15 @@ struct Request {
     return machines.launcher == Launcher::none && job_folder && caller.pid == 0 &&
            checkpoints != false && !job.survey;
   }
+  /// What it has yet to ask for.
+  std::map<std::string, std::string> wishes() const {
+    return has_tuned ? std::map<std::string, std::string>() : tuned;
+  }
   bool can_resume() const { return saves() || keeps_points(); }
 };
 
 using protocol::Outcome;
 
-/// The job cannot be run as asked, though nothing is wrong with it. The exit status is `try_later`.
-struct Refusal : WorldError {
-  using WorldError::WorldError;
-};
+using life::Refusal;
 
 }  // namespace tessel::launch

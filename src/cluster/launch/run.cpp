@@ -18,12 +18,12 @@
 #include "cluster/launch/log_file.h"
 #include "cluster/launch/publishing.h"
 #include "cluster/launch/reception.h"
-#include "cluster/launch/renaming.h"
-#include "cluster/launch/reruns.h"
+#include "cluster/launch/records.h"
 #include "cluster/launch/restart/points.h"
+#include "cluster/launch/reuse.h"
 #include "cluster/launch/status.h"
-#include "cluster/launch/tuning.h"
 #include "cluster/launch/viewer.h"
+#include "cluster/life/changes.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/mesh.h"
 #include "cluster/node/moves.h"
@@ -34,12 +34,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
-
-/// Keys that no job has used yet may be put in a new directory, for machines that have them too.
-bool has_used_keys(const Ledger& ledger) {
-  const auto keys = ledger.folder()->find_folder("keys");
-  return keys && keys->has("version");
-}
 
 void make_keys(const Request& request, const Ledger& ledger) {
   const OwnFolder keys = ledger.folder()->make_folder("keys");
@@ -63,12 +57,6 @@ void complete_consent(protocol::Consent& consent, const RunState& last,
   } else if (consent.given && last.at_stake >= 0) {
     consent.named = last.at_stake;
   }
-}
-
-std::set<std::string> known_places(const Request& request) {
-  std::set<std::string> places = request.output_places;
-  places.insert(request.job.output_directory);
-  return places;
 }
 
 bool has_pulse(const Ledger& ledger) {
@@ -174,17 +162,22 @@ class Visit {
       return run_locally(request_, std::move(door_));
     }
     if (!viewer_) viewer_.emplace(request_, shown_bytes_);
+    if (std::exchange(may_end_early_, false)) viewer_->await_changes();
     FileDescriptor keeper;
     if (lock_)
       keeper = start_keeper(request_, was_resumed_ ? earlier : std::nullopt, std::move(lock_));
     viewer_->open();
     door_.close();
     const std::optional<Outcome> outcome = viewer_->follow(keeper.get());
-    if (!outcome || outcome->status != ExitStatus::done || !viewer_->is_same_job()) return outcome;
-    if (awaits_change_ && ledger_.book().state().lasting && has_unapplied_change(ledger_)) {
+    if (!outcome) return std::nullopt;
+    const bool is_done = outcome->status == ExitStatus::done && viewer_->is_same_job();
+    if (is_done && awaits_change_ && ledger_.book().state().lasting &&
+        life::has_unapplied_change(ledger_.book())) {
       go_on_after_end();
       return std::nullopt;
     }
+    viewer_->show_held_lines();
+    if (!is_done) return outcome;
     // Machines that did not answer at first may have been running all along.
     if (!has_attached_ && !viewer_->has_seen_start())
       require_unchanged_inputs(request_, /*has_results=*/true);
@@ -194,18 +187,19 @@ class Visit {
   /// A command asks only once, or taking over from a dead keeper would undo another's later change.
   void tune() {
     if (request_.tunables.empty() || viewer_) return;
-    const Values values = new_values(request_, ledger_);
-    ask_for(values, ledger_);
-    if (request_.saves()) note_batch_values(request_);
+    const life::Values values =
+        life::ask_for(ledger_.book(), request_.job.parameters, request_.wishes());
+    note_batch_values(request_);
     request_.has_tuned = true;
-    awaits_change_ = has_unapplied_change(ledger_);
-    if (!values.empty()) Display(request_).say("changing to " + describe_values(values));
+    awaits_change_ = request_.saves() && life::has_unapplied_change(ledger_.book());
+    if (!values.empty()) Display(request_).say("changing to " + life::describe_values(values));
   }
 
   /// The job has finished before a change could be made. Its closing lines will be taken back, so
   /// other viewers must have read them.
   void go_on_after_end() {
-    shown_bytes_ = ledger_.book().state().lasting.value_or(life::Lasting{}).bytes;
+    shown_bytes_ = std::min(viewer_->shown_bytes(),
+                            ledger_.book().state().lasting.value_or(life::Lasting{}).bytes);
     viewer_.reset();
     wait_for("another command for this job", ledger_, [&] { return !ledger_.has_viewers(); });
     has_attached_ = false;
@@ -214,6 +208,7 @@ class Visit {
   void attach(const Json& running) {
     settle(request_, running, Approach::attach);
     require_no_original(running);
+    if (!request_.saves()) require_no_new_values();
     if (const std::string word = word_of_ignored_options(request_, running);
         !word.empty() && !viewer_)
       Display(request_).say(word);
@@ -243,11 +238,6 @@ class Visit {
              : earlier && !(saves && has_same_terms(request_, *earlier)) && has_pulse(ledger_);
     const auto finished = earlier ? ledger_.finished_as() : std::nullopt;
     was_resumed_ = is_running || saves;
-    Values late;
-    const bool has_finished_here =
-        finished && !is_running && !viewer_ && request_.keeps_points() && !has_used_keys(ledger_);
-    LocalRerun local =
-        has_finished_here ? judge_local_rerun(request_, *finished) : LocalRerun::another_job;
     if (is_running) {
       if (live) correct_settings(*earlier, request_, live->terms);
       attach(*earlier);
@@ -261,125 +251,61 @@ class Visit {
       return Outcome{ExitStatus::try_later,
                      "the process that kept the job was killed, and no machine answers. Nothing "
                      "was saved, so the same command starts from the beginning"};
-    } else if (saves && finished) {
-      settle(request_, earlier, Approach::rerun);
+    } else if (saves) {
+      settle(request_, earlier, finished ? Approach::rerun : Approach::resume);
       require_no_original(*earlier);
+      if (!finished) ledger_.log_length();  // A keeper would refuse it too late.
       node::note_places(*ledger_.folder(), places_in(*earlier),
                         places_after_move(request_, *earlier));
-      const Verdict verdict = judge_rerun(request_, *finished);
-      if (verdict.rerun == life::Rerun::show_log)
-        return show_log(live && live->state != JobState::waiting);
-      if (verdict.rerun == life::Rerun::from_the_start) start_again(verdict.reason);
-      PublishedLog(ledger_.folder()).start_with(verdict.standing);
-      late = verdict.late;
-      if (!late.empty()) shown_bytes_ = 0;
-    } else if (saves) {
-      settle(request_, earlier);
-      require_no_original(*earlier);
-      ledger_.log_length();  // A keeper would refuse it too late.
-      node::note_places(*ledger_.folder(), places_in(*earlier), places_in(describe(request_)));
-    } else if (local == LocalRerun::show_log) {
-      ledger_.folder()->remove(RestartPoints::kFolder);
-      return show_log(/*has_stragglers=*/false);
-    } else if (!take_up_restart_point(earlier, finished.has_value())) {
-      // There is nothing to resume, so the directory may be used for any other job. Nodes that are
-      // already waiting must keep their keys, and they have no records.
-      if (earlier && !finished && takes_up_history(request_, *earlier))
-        local = LocalRerun::same_history;
-      settle(request_);
-
-      if (earlier || has_used_keys(ledger_) || ledger_.book().state().run > 0) {
-        if (earlier && !finished && !has_used_keys(ledger_)) leave_unfinished_run(*earlier);
-        if (!has_used_keys(ledger_)) forget_outputs(ledger_.folder(), "", known_places(request_));
-        ledger_.folder()->remove(SavedOutputs::kFolder);
-        if (local == LocalRerun::same_history)
-          Display(request_).say(
-              "the job finished earlier, but not all that is asked for is there, so it runs from "
-              "the start");
-        else
-          ledger_.folder()->remove(History::kName);
-        ledger_.clear();
-        // Nodes compare builds only when they start.
-        const bool is_same_build = earlier && earlier->value("version", "") == version();
-        const bool may_be_copied = is_same_build && request_.machines.launcher == Launcher::user;
-        if (!live && may_be_copied) forget_earlier_run(request_);
-        if (!is_same_build || (!live && !may_be_copied)) forget_keys(request_);
-      }
+      if (!take_up_history()) return show_log(live && live->state != JobState::waiting);
+      if (!viewer_) request_.outdated_inputs = outdated_inputs(request_);
+    } else if (earlier && goes_on_here(request_, *earlier)) {
+      if (!take_up_history()) return show_log(/*has_stragglers=*/false);
+      prepare_run_here(request_);
+    } else {
+      begin_another_job(request_, earlier, /*are_waiting=*/live.has_value());
     }
-    const RunState last = ledger_.state().value_or(RunState{});
-    complete_consent(request_.consent, last, live);
+    complete_consent(request_.consent, ledger_.state().value_or(RunState{}), live);
     if (saves && finished && !missing_input(ledger_)) consent_to_recompute(request_);
-    // A checkpoint lists its own inputs, so a user may mend a bad one that nothing else has come
-    // of.
-    if (saves && last.state == JobState::failed && ledger_.folder()->read(Ledger::kPrinted) == "")
-      doubt_inputs(ledger_);
-    if (saves && !is_running && !viewer_) request_.outdated_inputs = outdated_inputs(request_);
-    // The workers check only what they read again, but the user may have meant a new file to count.
-    if (saves && !finished && !is_running && !viewer_)
-      require_unchanged_inputs(request_, /*has_results=*/false);
-    if (saves && !is_running) put_outputs_back(!coming_values(request_, ledger_).empty());
     ledger_.describe(is_running ? describe_attached(request_, *earlier) : describe(request_));
     if (request_.machines.launcher != Launcher::none) make_keys(request_, ledger_);
     ledger_.keep_sources(request_);
     tune();
-    if (saves && !is_running) make_room_for_changes(ledger_, late);
-    for (const auto& [name, value] : late) request_.job.parameters[name] = value;
-    if (!late.empty()) ledger_.describe(describe(request_));
     return std::nullopt;
+  }
+
+  /// False if nothing is left to compute.
+  bool take_up_history() {
+    Records records(request_, /*takes_over=*/viewer_.has_value());
+    const life::Verdict verdict = life::take_up(
+        ledger_.book(), records, {request_.wishes(), request_.limits, request_.keeps_points()});
+    if (verdict.course == life::Course::from_the_start) was_resumed_ = false;
+    may_end_early_ = verdict.may_end_early;
+    if (may_end_early_) shown_bytes_ = 0;
+    if (verdict.course != life::Course::show_log) return true;
+    note_batch_values(request_);
+    // The last run may have died before it could do this.
+    if (request_.keeps_points())
+      RestartPoints::retire(request_);
+    else
+      records.forget_outputs();
+    return false;
+  }
+
+  void require_no_new_values() const {
+    const life::Values values = life::new_values(
+        request_.wishes(),
+        life::latest_values(request_.job.parameters, life::changes_in(ledger_.book())));
+    if (values.empty()) return;
+    throw Refusal(
+        fmt::format("`{}` cannot change while this job runs, because a change takes effect at a "
+                    "checkpoint, and the job has none. On one machine, stop it first: it then "
+                    "goes on from its restart point",
+                    values.begin()->first));
   }
 
   void require_no_original(const Json& description) const {
     node::require_no_original(*ledger_.folder(), description.value("job", ""));
-  }
-
-  void put_outputs_back(bool has_change) {
-    SavedOutputs::put_back(ledger_.folder(), has_change,
-                           [this](const std::string& text) { Display(request_).say(text); });
-  }
-
-  /// For one on this machine that cannot be resumed. The next may not write the same files.
-  void leave_unfinished_run(const Json& earlier) {
-    if (earlier.value("version", "") != version()) return;
-    node::note_places(*ledger_.folder(), places_in(earlier), places_after_move(request_, earlier));
-    Json terms = earlier;
-
-    for (const auto& [name, value] : request_.tuned) terms["parameters"][name] = value;
-    if (has_same_terms(request_, terms) && !has_same_terms(request_, earlier))
-      put_outputs_back(/*has_change=*/true);
-    if (const std::string names = names_of_published(ledger_.folder()); !names.empty())
-      Display(request_).say(fmt::format(
-          "an unfinished run wrote to {}. What this one does not write again stays", names));
-  }
-
-  /// False if there is none to go on from. A command for another job is refused.
-  bool take_up_restart_point(const std::optional<Json>& earlier, bool has_finished) {
-    const OwnFolder& folder = *ledger_.folder();
-    if (!RestartPoints::is_one_in(folder)) return false;
-    if (!request_.keeps_points()) {
-      throw Refusal(
-          fmt::format("{} holds the restart point of a run on one machine, and this command cannot "
-                      "go on from that. "
-                      "To go on, run it on this machine, without --checkpoint off. To start from "
-                      "the beginning, choose another --job or remove {}",
-                      folder.path(), folder.path(RestartPoints::kFolder)));
-    }
-    Request resumed = request_;
-    settle(resumed, earlier);
-    node::note_places(folder, places_in(earlier.value()), places_in(describe(resumed)));
-    const std::optional<std::string> reason =
-        has_finished ? "an output was lost" : RestartPoints::why_useless(resumed);
-    if (reason) {
-      Display(request_).say(
-          fmt::format("starting from the beginning, since {}. The restart point is kept as {}",
-                      *reason, RestartPoints::set_aside(folder)));
-      request_.job.parameters = resumed.job.parameters;
-      return false;
-    }
-    request_ = std::move(resumed);
-    put_outputs_back(RestartPoints::has_new_values(request_));
-    ledger_.inputs().clear();
-    ledger_.clear_log();
-    return true;
   }
 
   /// For a user who was detached when the job finished.
@@ -410,15 +336,6 @@ class Visit {
     return {.summary = summary};
   }
 
-  /// No checkpoint may be resumed, wherever it lies. The job stays finished until its workers
-  /// start.
-  void start_again(const std::string& reason) {
-    Display(request_).say(
-        fmt::format("the job finished earlier, but {}, so it runs from the start", reason));
-    forget_earlier_run(request_);
-    was_resumed_ = false;
-  }
-
   Request& request_;
   Ledger ledger_;
   FileDescriptor door_, lock_;
@@ -426,6 +343,7 @@ class Visit {
   bool has_attached_ = false;     // To a job that was running when the command began.
   bool was_resumed_ = false;      // Nodes of an earlier run may still be at work.
   bool awaits_change_ = false;    // One was not made yet when the command began.
+  bool may_end_early_ = false;    // As in `life::Verdict`.
   std::int64_t shown_bytes_ = 0;  // Of the log, by an earlier viewer.
 };
 

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <sstream>
 
+#include "cluster/life/changes.h"
 #include "cluster/net/frames.h"
 
 namespace tessel::launch {
@@ -130,7 +131,15 @@ void Viewer::look_for_full_disk() {
 }
 
 void Viewer::read_log() {
-  display_.print(new_lines(ledger_, Ledger::kPrinted, log_file_, log_read_));
+  const std::string lines = new_lines(ledger_, Ledger::kPrinted, log_file_, log_read_);
+  if (!held_) return display_.print(lines);
+  *held_ += lines;
+  if (!life::has_unapplied_change(ledger_.book())) show_held_lines();
+}
+
+void Viewer::show_held_lines() {
+  if (held_) display_.print(*held_);
+  held_.reset();
 }
 
 /// Of what happened before it attached, it shows the notices, and a pause that still holds.

@@ -27,6 +27,10 @@ class Viewer {
   bool has_seen_start() const { return has_seen_start_; }
   /// Shows the lines that have not been shown yet.
   void read_log();
+  /// Holds the lines back until every change has been made, since an end before that is taken back.
+  void await_changes() { held_.emplace(); }
+  void show_held_lines();
+  std::int64_t shown_bytes() const { return log_read_ - (held_ ? std::ssize(*held_) : 0); }
 
  private:
   void look_for_full_disk();
@@ -43,6 +47,7 @@ class Viewer {
   life::Run run_ = 0;        // Likewise.
   FileDescriptor log_file_, events_file_;
   std::int64_t log_read_ = 0, events_read_ = 0;
+  std::optional<std::string> held_;
   int signals_seen_ = 0;
   std::optional<Outcome> outcome_;
   static constexpr std::chrono::seconds kProbePeriod{2};

@@ -1,1 +1,1 @@
-tessel_component(life tessel_protocol)
+tessel_component(life tessel_protocol tessel_files)

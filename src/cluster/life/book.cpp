@@ -110,4 +110,14 @@ void Book::abandon_outputs() const {
     add(now.run, Abandoned{now.finish->as<Finished>()->turn}, Durability::synced);
 }
 
+void Book::forget_changes() const {
+  const std::vector<Fact> all = facts();
+  const std::map<std::int64_t, Fact> tunings = fold(all, job_).tunings;
+  if (tunings.empty()) return;
+  sync_and_remove(superseded(all));
+  for (auto last = tunings.rbegin(); last != tunings.rend(); ++last)
+    sync_and_remove({last->second.name});
+  sync();
+}
+
 }  // namespace tessel::life

@@ -139,7 +139,8 @@ bool Watcher::heed_notes() try {
 
 void Watcher::put_off_changes() {
   for (job::Change& change : job_.changes)
-    if (!change.is_placed) change.place = frontier_.after({beyond_writes_, next_line_});
+    if (!change.is_placed)
+      change.place = job::Place{beyond_writes_, next_line_, change.place.early}.after(frontier_);
 }
 
 void Watcher::attach() {

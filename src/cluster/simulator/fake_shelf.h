@@ -23,13 +23,17 @@ class FakeShelf final : public life::Shelf {
   /// For the referee, whom nothing interrupts.
   std::vector<life::Fact> facts() const;
 
- private:
   struct File {
     /// The last that was synced, and all since. An empty one means that it is not in the folder.
     std::vector<std::string> names;
     std::string text;
     bool is_text_synced = false;
   };
+  using Files = std::vector<File>;
+  /// For a backup.
+  Files& files() { return files_; }
+
+ private:
   File* find(const std::string& name);
   void forget_removed();
 

@@ -9,7 +9,7 @@
 #include "cluster/launch/identity.h"
 #include "cluster/launch/local_run.h"
 #include "cluster/launch/saved_copies.h"
-#include "cluster/launch/tuning.h"
+#include "cluster/life/changes.h"
 #include "cluster/node/output_places.h"
 #include "comm/collectives/tiles.h"
 #include "compiler/plan/variable_table.h"
@@ -157,7 +157,7 @@ launch::Outcome export_variables(const ExportOptions& options) {
   runtime::Export what{.names = options.names,
                        .only_lists = options.output.empty(),
                        .is_silent = options.is_for_report,
-                       .changes = launch::changes_in(ledger)};
+                       .changes = life::changes_in(ledger.book())};
   if (!options.format.empty()) {
     what.ending = (options.format.starts_with('.') ? "" : ".") + options.format;
     files::format_of({.path = "NAME" + what.ending});

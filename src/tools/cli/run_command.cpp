@@ -19,8 +19,8 @@
 #include "front/interpret/interpret.h"
 #include "tools/cli/file_checks.h"
 #include "tools/cli/forecast.h"
+#include "tools/cli/limits_of_loops.h"
 #include "tools/cli/program.h"
-#include "tools/cli/spent_tunables.h"
 #include "tools/cli/watching_externs.h"
 #include "tools/report/profile.h"
 
@@ -89,7 +89,7 @@ void complete_request(RunOptions& options, const LoadedProgram& program) {
       request.tunables.insert(program.tree.variables[parameter.variable].name);
   for (const auto& [name, value] : program.parameters)
     if (request.tunables.contains(name)) request.tuned[name] = value;
-  request.spent_tunables = spent_tunables(program.tree);
+  request.limits = limits_of_loops(program.tree);
   request.traps_nan = options.program.trap_nan;
   request.fuses = !options.program.no_fusion;
   request.flushes_subnormals = program.tree.subnormals != Subnormals::kept;

@@ -4,18 +4,19 @@
 #include <unistd.h>
 
 #include "base/files/fingerprint.h"
+#include "base/job/kinship.h"
 #include "base/sealed.h"
 #include "cluster/checkpoint/gathering.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/job_files.h"
 #include "cluster/launch/restart/tiles.h"
-#include "cluster/launch/tuning.h"
+#include "cluster/life/changes.h"
 #include "cluster/node/moves.h"
 
 namespace tessel::launch {
 namespace {
 
-constexpr char kRecord[] = "point", kLines[] = "lines", kListings[] = "inputs";
+constexpr char kRecord[] = "point", kLast[] = "last", kLines[] = "lines", kListings[] = "inputs";
 /// However short the period, a job computes for so many times as long as a point took.
 constexpr int kLeastWorkPerPoint = 10;
 
@@ -30,8 +31,8 @@ void expect_intact(bool is_intact, const std::string& path) {
 /// With its paths as they are now.
 RestartPoint read_point(const OwnFolder& job_folder, std::uint64_t terms) {
   const OwnFolder folder = job_folder.make_folder(RestartPoints::kFolder);
-  const auto record =
-      decode_sealed<std::pair<std::uint64_t, std::string>>(folder.read(kRecord).value_or(""));
+  const auto record = decode_sealed<std::pair<std::uint64_t, std::string>>(
+      folder.read(folder.has(kRecord) ? kRecord : kLast).value_or(""));
   expect_intact(record.has_value(), folder.path(kRecord));
   if (record->first != terms)
     throw Refusal(
@@ -51,25 +52,47 @@ std::string lines_of(const RestartPoint& point, const OwnFolder& folder) {
   return lines;
 }
 
-}  // namespace
-
-std::optional<History> History::in(const OwnFolder& job_folder) {
-  return decode_sealed<History>(job_folder.read(kName).value_or(""));
+/// Throws a UserError that says why the job cannot go on from it, if it cannot.
+RestartPoint checked_point(const Request& request) {
+  RestartPoint point = read_point(*request.job_folder, portable_terms_hash(request));
+  if (const job::Inputs changed = changed_among(point.inputs, request); !changed.empty())
+    throw UserError(changed.begin()->second.description() + " has changed");
+  const job::Changes changes = life::changes_in(node::book_in(request.job_folder));
+  if (job::kinship(point.changes, point.id.iteration, changes) != job::Kinship::own)
+    throw UserError("it has other changes to the tunables than the job's directory");
+  const OwnFolder own = request.job_folder->make_folder(RestartPoints::kFolder);
+  for (int rank = 0; rank < point.processes; ++rank) {
+    const std::string file = own.path(copy_of(point, rank, request.job.tiles).file_name());
+    const auto at_once = [](const auto& step) { step(); };
+    expect_intact(checkpoint::find_intact(file, point.id, at_once).has_value(), file);
+  }
+  for (const auto& [name, kept] : point.kept)
+    expect_intact(files::hash_of(own.path(name)) == kept.hash, own.path(name));
+  lines_of(point, own);
+  return point;
 }
+
+}  // namespace
 
 RestartPoints::RestartPoints(const Request& request, const job::Job& job, LocalOutputs& outputs,
                              Display& display)
-    : job_folder_(request.job_folder),
+    : request_(request),
+      job_folder_(request.job_folder),
       job_(job),
       outputs_(outputs),
       display_(display),
       terms_(portable_terms_hash(request)),
       period_(request.save_period),
       board_(job.processes) {
-  if (auto history = History::in(*job_folder_)) changes_ = std::move(history->changes);
   if (is_one_in(*job_folder_)) resume();
-  if (!request.tunables.empty()) frontier_.emplace(job_folder_);
-  if (frontier_) saved_outputs_.emplace(job_folder_, outputs_.publisher());
+  if (!request.tunables.empty()) {
+    frontier_.emplace(job_folder_);
+    changes_ =
+        life::place_changes(node::book_in(job_folder_), job::Place{.early = job::Place::kMayBeEarly}
+                                                            .after(frontier_->place())
+                                                            .from(latest_.id.point()));
+    saved_outputs_.emplace(attic_, outputs_.publisher(), *frontier_);
+  }
   epoch_ = {latest_.id.epoch.number + 1};
   due_ = Clock::now() + period_;
 }
@@ -83,37 +106,54 @@ node::InputList RestartPoints::later_listings() const {
   return node::InputList(std::make_shared<OwnFolder>(folder()));
 }
 
-std::optional<std::string> RestartPoints::why_useless(const Request& request) try {
-  const RestartPoint point = read_point(*request.job_folder, portable_terms_hash(request));
-  if (const job::Inputs changed = changed_among(point.inputs, request); !changed.empty())
-    return changed.begin()->second.description() + " has changed";
-  const OwnFolder own = request.job_folder->make_folder(kFolder);
-  for (int rank = 0; rank < point.processes; ++rank) {
-    const std::string file = own.path(copy_of(point, rank, request.job.tiles).file_name());
-    const auto at_once = [](const auto& step) { step(); };
-    expect_intact(checkpoint::find_intact(file, point.id, at_once).has_value(), file);
-  }
-  for (const auto& [name, kept] : point.kept)
-    expect_intact(files::hash_of(own.path(name)) == kept.hash, own.path(name));
-  lines_of(point, own);
-  return std::nullopt;
+void RestartPoints::require_use(const Request& request) try {
+  checked_point(request);
 } catch (const Untrusted&) {
   throw;
-} catch (const UserError& damage) {
-  return damage.what();
+} catch (const UserError& reason) {
+  throw refusal(*request.job_folder, reason.what());
 }
 
-std::string RestartPoints::set_aside(const OwnFolder& job_folder) {
-  const std::string name = fmt::format("{}.unused-{}", kFolder, unique_suffix().substr(0, 8));
-  job_folder.rename(kFolder, name);
+Refusal RestartPoints::refusal(const OwnFolder& job_folder, const std::string& reason) {
+  return Refusal{
+      fmt::format("the job cannot go on from its restart point, because {}. Undo that, or remove "
+                  "{} to start from the beginning",
+                  reason, job_folder.path(kFolder))};
+}
+
+void RestartPoints::remove(const OwnFolder& job_folder) {
+  const std::optional<OwnFolder> own = job_folder.find_folder(kFolder);
+  if (!own) return;
+  own->remove(kRecord);  // Or a kill could leave what passes for a damaged point.
+  job_folder.remove(kFolder);
   job_folder.sync();
-  return job_folder.path(name);
+}
+
+void RestartPoints::retire(const Request& request) {
+  const OwnFolder& job_folder = *request.job_folder;
+  const std::optional<OwnFolder> own = job_folder.find_folder(kFolder);
+  if (!own) return;
+  if (!request.tunables.empty() && own->has(kRecord)) own->rename(kRecord, kLast);
+  if (!own->has(kLast)) remove(job_folder);
+}
+
+bool RestartPoints::can_repeat_end(const Request& request, std::int64_t iterations) try {
+  return request.job_folder->has(kFolder) &&
+         checked_point(request).id.point().next_end() <= iterations;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+void RestartPoints::recall_last(const OwnFolder& job_folder) {
+  const OwnFolder own = job_folder.make_folder(kFolder);
+  if (!own.has(kRecord)) own.rename(kLast, kRecord);
+  own.sync();
 }
 
 void RestartPoints::resume() {
   latest_ = read_point(*job_folder_, terms_);
   earlier_lines_ = lines_of(latest_, folder());
-  take_new_values();
+  changes_made_ = latest_.changes.size();
   inputs_ = latest_.inputs;
   inputs_.merge(node::relocation_in(*job_folder_)(later_listings().read()));
   for (const auto& [name, input] : inputs_) node::InputList(job_folder_).add(input);
@@ -130,49 +170,23 @@ void RestartPoints::resume() {
   }
 }
 
-/// They are recorded at once, so that they last even if this run makes no point of its own.
-void RestartPoints::take_new_values() {
-  parameters_ = latest_.parameters;
-  changes_ = latest_.changes;
-  const Values values = new_values(job_.parameters, parameters_, changes_);
-  if (values.empty()) return;
-  display_.say("changing to " + describe_values(values));
-  const job::Place place = Frontier(job_folder_).place().after({latest_.id.point().next_end()});
-  changes_.push_back({.values = values, .is_placed = true, .place = place});
-  write_record(latest_);
-}
-
-bool RestartPoints::has_new_values(const Request& request) {
-  const RestartPoint point = read_point(*request.job_folder, portable_terms_hash(request));
-  return !new_values(request.job.parameters, point.parameters, point.changes).empty();
-}
-
 bool RestartPoints::note_applied(std::size_t change, std::int64_t iteration) {
+  changes_made_ = std::max(changes_made_, change + 1);
   if (std::exchange(changes_.at(change).applied, iteration)) return false;
-  try {
-    if (!latest_.id.is_start()) write_record(latest_);
-  } catch (const WorldError&) {
-    // The next point has it.
-  }
+  life::record_change(node::book_in(job_folder_), change, changes_[change]);
   return true;
 }
 
-bool RestartPoints::bring_changes_forward(std::int64_t iterations) {
-  bool has_moved = false;
-  for (job::Change& change : changes_)
-    if (!change.applied)
-      has_moved |= std::exchange(change.place, {iterations}) != job::Place{iterations};
-  if (has_moved) write_record(latest_);
-  return has_moved;
+job::ClosingLines RestartPoints::later_lines() const {
+  return {last_line_ - latest_.last_line,
+          written_bytes_ + std::ssize(unwritten_lines_) - latest_.line_bytes, last_line_ + 1};
 }
 
-void RestartPoints::record_history() const {
-  if (!changes_.empty())
-    job_folder_->replace(History::kName, encode_sealed(History{parameters_, changes_}));
-}
-
-void RestartPoints::record_outputs() try {
-  if (saved_outputs_) saved_outputs_->record(/*has_published=*/true);
+void RestartPoints::record_outputs(bool has_failed) try {
+  if (saved_outputs_)
+    saved_outputs_->record_end(
+        has_failed ? std::optional(std::max(board_.furthest(), latest_.id.iteration))
+                   : std::nullopt);
 } catch (const WorldError&) {
   return;  // A change then follows all that is published, as after a kill.
 }
@@ -186,11 +200,9 @@ void RestartPoints::note_input(const job::Input& input) {
 
 void RestartPoints::prepare_for(const std::vector<job::Output>& writes) {
   for (const job::Output& write : writes) {
-    if (!frontier_ || write.waits || outputs_.publisher().has_published(write)) continue;
-    if (saved_outputs_) saved_outputs_->keep(write);
-    if (next_ && next_->saved_outputs) next_->saved_outputs->keep(write);
-    if (!latest_.id.is_start() || next_)
-      frontier_->raise({write.iteration + 1}, Durability::synced);
+    if (!frontier_) break;
+    if (saved_outputs_) saved_outputs_->prepare_for(write, *frontier_);
+    if (next_ && next_->saved_outputs) next_->saved_outputs->prepare_for(write, *frontier_);
   }
   if (unwritten_listings_.empty()) return;
   try {
@@ -214,7 +226,6 @@ void RestartPoints::note_line(const node::says::Line& line) {
   hash_of_lines_.add(line.text + "\n");
   unwritten_lines_ += line.text + "\n";
   try {
-    if (frontier_) frontier_->raise({.lines = line.number + 1}, Durability::cached);
     if (unwritten_lines_.size() > kMostInMemory) write_lines();
   } catch (const WorldError&) {
     return;  // The next point tries again, and reports it.
@@ -230,7 +241,7 @@ void RestartPoints::write_lines() {
 
 bool RestartPoints::order() {
   if (next_) return true;
-  if (board_.furthest() == 0 && latest_.id.is_start() && !is_due()) return false;
+  if (!board_.is_heeded() && latest_.id.is_start() && !is_due()) return false;
   try {
     remove_the_rest();
   } catch (const WorldError& error) {
@@ -249,7 +260,8 @@ bool RestartPoints::hear(int rank, const node::says::Stored& stored) {
   const bool is_last = ++next.answers == job_.processes;
   try {
     if (rank == 0 && next.error.empty()) add_files_and_lines(next.point);
-    if (rank == 0 && frontier_) next.saved_outputs.emplace(job_folder_, outputs_.publisher());
+    if (rank == 0 && frontier_)
+      next.saved_outputs.emplace(attic_, outputs_.publisher(), *frontier_);
     if (is_last && next.error.empty()) {
       record(std::move(next.point));
       std::swap(saved_outputs_, next.saved_outputs);
@@ -275,6 +287,8 @@ void RestartPoints::add_files_and_lines(RestartPoint& point) {
   point.line_bytes = written_bytes_;
   point.hash_of_lines = hash_of_lines_.value();
   point.inputs = inputs_;
+  point.changes = changes_;
+  point.changes.resize(changes_made_);
 
   for (const job::StagedFile& file : outputs_.needed_files()) {
     if (const auto earlier = latest_.kept.find(file.name); earlier != latest_.kept.end()) {
@@ -288,17 +302,11 @@ void RestartPoints::add_files_and_lines(RestartPoint& point) {
   }
 }
 
-void RestartPoints::write_record(RestartPoint& point) const {
-  point.parameters = parameters_;
-  point.changes = changes_;
-  folder().replace(kRecord, encode_sealed(std::pair(terms_, encoding::encode(point))));
-}
-
 void RestartPoints::record(RestartPoint point) {
   const OwnFolder own = folder();
   own.sync();
   if (latest_.id.is_start()) sync_ancestors(own.path());
-  write_record(point);
+  own.replace(kRecord, encode_sealed(std::pair(terms_, encoding::encode(point))));
   latest_ = std::move(point);
   remove_the_rest();
 }
@@ -326,14 +334,11 @@ void RestartPoints::remove_the_rest() const {
     if (!needed.contains(name) && !latest_.kept.contains(name)) own.remove(name);
 }
 
-void RestartPoints::remove() {
-  if (job_folder_->has(kFolder)) {
-    job_folder_->remove(kFolder);
-    job_folder_->sync();
-  }
+void RestartPoints::finish() {
+  retire(request_);
   latest_ = {};
   saved_outputs_.reset();
-  job_folder_->remove(SavedOutputs::kFolder);
+  attic_.clear();
 }
 
 }  // namespace tessel::launch

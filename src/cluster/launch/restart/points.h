@@ -8,13 +8,14 @@
 //   inputs     what `glob` and `exists` have seen since, if a file was then written
 //   N-*        a second name, or else a copy, of each staged file that is still needed
 //
-// When the job has finished, only the file `job.history` beside that folder is left: its sealed
-// `History`, if it had changes.
+// A job with tunables keeps its last point when it has finished, so that a limit can be raised. The
+// record is then called `last`, and stands in no other job's way.
 #pragma once
 
 #include <chrono>
 
 #include "base/hash.h"
+#include "cluster/launch/attic.h"
 #include "cluster/launch/frontier.h"
 #include "cluster/launch/local_outputs.h"
 #include "cluster/launch/restart/board.h"
@@ -36,20 +37,8 @@ struct RestartPoint {
   job::Inputs inputs;
   std::map<std::string, Kept> kept;  // By name.
 
-  std::map<std::string, std::string> parameters;  // With which the job began.
-  job::Changes changes;                           // To its tunables since.
-  TESSEL_FIELDS(id, processes, last_line, line_bytes, hash_of_lines, inputs, kept, parameters,
-                changes)
-};
-
-/// What a run from the start needs to give the same results.
-struct History {
-  static constexpr char kName[] = "job.history";
-  static std::optional<History> in(const OwnFolder& job_folder);
-
-  std::map<std::string, std::string> parameters;  // As in `RestartPoint`.
-  job::Changes changes;
-  TESSEL_FIELDS(parameters, changes)
+  job::Changes changes;  // Those that it holds.
+  TESSEL_FIELDS(id, processes, last_line, line_bytes, hash_of_lines, inputs, kept, changes)
 };
 
 /// The command's side.
@@ -58,13 +47,15 @@ class RestartPoints {
   static constexpr char kFolder[] = "restart.point";
   static bool is_one_in(const OwnFolder& job_folder);
 
-  /// Why the request's job cannot go on from its point, or nothing if it can: that is damaged, or
-  /// an input has changed. Throws a Refusal if it is another job's.
-  static std::optional<std::string> why_useless(const Request& request);
-  /// Whether the request would change a tunable of a point that is of use.
-  static bool has_new_values(const Request& request);
-  /// Renames it, so that it is no longer in the way. Returns its new path.
-  static std::string set_aside(const OwnFolder& job_folder);
+  /// Throws a Refusal unless the request's job can go on from its point.
+  static void require_use(const Request& request);
+  static Refusal refusal(const OwnFolder& job_folder, const std::string& reason);
+  static void remove(const OwnFolder& job_folder);
+
+  // For a job that has finished.
+  static void retire(const Request& request);
+  static bool can_repeat_end(const Request& request, std::int64_t iterations);
+  static void recall_last(const OwnFolder& job_folder);
 
   /// Takes up any point that an earlier run has left, which must be of use. `outputs` then has its
   /// files back.
@@ -83,9 +74,8 @@ class RestartPoints {
   const job::Changes& changes() const { return changes_; }
   /// Returns whether that is news.
   bool note_applied(std::size_t change, std::int64_t iteration);
-  /// For a run that has finished. If a change was never made, this moves it to the last iteration,
-  /// and returns true.
-  bool bring_changes_forward(std::int64_t iterations);
+  /// Those that follow the latest point.
+  job::ClosingLines later_lines() const;
 
   void note_line(const node::says::Line& line);
   void note_input(const job::Input& input);
@@ -94,8 +84,7 @@ class RestartPoints {
   /// at a folder that this one has looked at: it would find the file too early.
   void prepare_for(const std::vector<job::Output>& writes);
   /// For a run that has not finished, once all is published: lets the next take its outputs back.
-  void record_outputs();
-  void record_history() const;
+  void record_outputs(bool has_failed);
 
   bool is_due() const { return Clock::now() >= due_; }
   /// Asks the workers for a point. False if there is to be none, as in a run that has only just
@@ -108,7 +97,8 @@ class RestartPoints {
   /// A worker has written its tiles, or failed to. True once all have; `latest` tells the result.
   bool hear(int rank, const node::says::Stored& stored);
 
-  void remove();
+  /// For a run that has finished, once all is published.
+  void finish();
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -117,21 +107,21 @@ class RestartPoints {
     int answers = 0;
     std::string error;
     Clock::duration took{};
-    std::optional<SavedOutputs> saved_outputs;
+    std::optional<life::SavedOutputs> saved_outputs;
   };
 
   OwnFolder folder() const { return job_folder_->make_folder(kFolder); }
   node::InputList later_listings() const;
   void resume();
-  void write_record(RestartPoint& point) const;
-  void take_new_values();
   void write_lines();
   void add_files_and_lines(RestartPoint& point);
   void record(RestartPoint point);
   void give_up_for_now(const std::string& error);
   void remove_the_rest() const;
 
+  const Request& request_;
   node::JobFolder job_folder_;
+  Attic attic_{job_folder_};
   const job::Job& job_;
   LocalOutputs& outputs_;
   Display& display_;
@@ -142,8 +132,8 @@ class RestartPoints {
   RestartPoint latest_;
   checkpoint::Epoch epoch_;  // Of the workers' files.
   job::Inputs inputs_;
-  std::map<std::string, std::string> parameters_ = job_.parameters;  // As in `RestartPoint`.
   job::Changes changes_;
+  std::size_t changes_made_ = 0;                 // By the workers, so far.
   std::vector<std::string> unwritten_listings_;  // Their names.
   std::string earlier_lines_, unwritten_lines_;
   std::int64_t last_line_ = -1, written_bytes_ = 0;
@@ -152,7 +142,7 @@ class RestartPoints {
   std::optional<Attempt> next_;
   // These two only if it has tunables.
   std::optional<Frontier> frontier_;
-  std::optional<SavedOutputs> saved_outputs_;
+  std::optional<life::SavedOutputs> saved_outputs_;
   std::int64_t complained_at_ = -1;  // The latest point then.
 };
 

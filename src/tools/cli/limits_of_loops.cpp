@@ -1,8 +1,10 @@
-#include "tools/cli/spent_tunables.h"
+#include "tools/cli/limits_of_loops.h"
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
+#include "base/types/values.h"
 #include "compiler/lower/program_facts.h"
 #include "front/tree/walk.h"
 
@@ -76,21 +78,33 @@ class Search {
   std::map<tree::FunctionId, bool> iterating_;
 };
 
+std::optional<std::int64_t> preset_of(const tree::Program& program, tree::VariableId variable) {
+  for (const tree::Stmt& stmt : program.main) {
+    const auto* declare = std::get_if<tree::Declare>(&stmt.node);
+    if (declare != nullptr && declare->variable == variable && declare->value &&
+        declare->value->op == tree::Op::literal)
+      return from_bytes<std::int64_t>(declare->value->value.data());
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
-std::set<std::string> spent_tunables(const tree::Program& program) {
-  std::set<std::string> names;
-  if (std::ranges::none_of(program.parameters, &tree::Parameter::is_tunable)) return names;
+life::Limits limits_of_loops(const tree::Program& program) {
+  life::Limits limits;
+  if (std::ranges::none_of(program.parameters, &tree::Parameter::is_tunable)) return limits;
   const lower::ProgramFacts facts(program);
   for (const tree::Parameter& parameter : program.parameters) {
     const auto ends_one = [&](Search::Among among) {
       return Search(program, facts, among).finds(program.main, {parameter.variable});
     };
-    if (parameter.is_tunable && ends_one(Search::Among::all_loops) &&
-        !ends_one(Search::Among::last_loops))
-      names.insert(program.variables[parameter.variable].name);
+    if (!parameter.is_tunable || !ends_one(Search::Among::all_loops)) continue;
+    const tree::Variable& variable = program.variables[parameter.variable];
+    const bool is_integer = variable.type == Type::integer();
+    limits[variable.name] = {!ends_one(Search::Among::last_loops), is_integer,
+                             is_integer ? preset_of(program, parameter.variable) : std::nullopt};
   }
-  return names;
+  return limits;
 }
 
 }  // namespace tessel::cli

@@ -1,0 +1,138 @@
+#include "cluster/launch/reuse.h"
+
+#include <fmt/format.h>
+
+#include "base/version.h"
+#include "cluster/launch/display.h"
+#include "cluster/launch/identity.h"
+#include "cluster/launch/job_files.h"
+#include "cluster/launch/records.h"
+#include "cluster/launch/renaming.h"
+#include "cluster/launch/restart/points.h"
+#include "cluster/node/moves.h"
+
+namespace tessel::launch {
+namespace {
+
+bool has_same_inputs(const Request& request) try {
+  const Ledger ledger(request.job_folder);
+  const std::optional<job::Summary> summary = ledger.summary();
+  require_unchanged_inputs(request, /*has_results=*/summary.has_value());
+  require_no_new_matches(ledger, summary.value_or(job::Summary{}));
+  return true;
+} catch (const Refusal&) {
+  return false;
+}
+
+void keep_tunables(Request& request, const Json& earlier) {
+  life::Values kept = life::latest_values(earlier.at("parameters"),
+                                          life::changes_in(node::book_in(request.job_folder)));
+  std::erase_if(kept, [&](const auto& one) {
+    return !request.tunables.contains(one.first) || request.tuned.contains(one.first);
+  });
+  if (kept.empty()) return;
+  for (const auto& [name, value] : kept) request.job.parameters[name] = value;
+  Display(request).say("running from the start, and keeping " + life::describe_values(kept));
+}
+
+/// The next run may not write the same files.
+void name_leftovers(const Request& request) {
+  if (const std::string names = names_of_published(request.job_folder); !names.empty())
+    Display(request).say(fmt::format(
+        "an unfinished run wrote to {}. What this one does not write again stays", names));
+}
+
+/// For an unfinished job that has no restart point.
+void publish_from_the_start(const Request& request) {
+  PublishedLog log(request.job_folder);
+  const std::vector<job::Output> standing = log.standing();
+  if (standing.empty()) name_leftovers(request);
+  forget_outputs(request.job_folder, "", known_places(request));
+  log.start_with(standing);
+}
+
+}  // namespace
+
+bool has_used_keys(const Ledger& ledger) {
+  const auto keys = ledger.folder()->find_folder("keys");
+  return keys && keys->has("version");
+}
+
+std::set<std::string> known_places(const Request& request) {
+  std::set<std::string> places = request.output_places;
+  places.insert(request.job.output_directory);
+  return places;
+}
+
+bool goes_on_here(Request& request, const Json& earlier) {
+  const Ledger ledger(request.job_folder);
+  const OwnFolder& folder = *ledger.folder();
+  const bool has_point = RestartPoints::is_one_in(folder);
+  if (has_point && !request.keeps_points()) {
+    throw Refusal(
+        fmt::format("{} holds the restart point of a run on one machine, and this command cannot "
+                    "go on from that. "
+                    "To go on, run it on this machine, without --checkpoint off. To start from "
+                    "the beginning, choose another --job or remove {}",
+                    folder.path(), folder.path(RestartPoints::kFolder)));
+  }
+  // Another job would leave this one's inputs half replaced.
+  const bool has_outputs = ledger.book().state().outputs == life::JobState::Outputs::waiting;
+  if (has_outputs && !request.keeps_points())
+    throw Refusal(fmt::format(
+        "the job in {} has yet to publish its outputs. Give its own command again", folder.path()));
+  if (!request.keeps_points() || has_used_keys(ledger)) return false;
+  Request same = request;
+  try {
+    settle(same, earlier);
+  } catch (const std::runtime_error&) {
+    if (has_point || has_outputs) throw;
+    return false;
+  }
+  node::note_places(folder, places_in(earlier), places_in(describe(same)));
+  const bool has_work = has_outputs || (has_point && !ledger.finished_as());
+  if (!has_work && !has_same_inputs(same)) return false;
+  request = std::move(same);
+  return true;
+}
+
+void prepare_run_here(const Request& request) {
+  const Ledger ledger(request.job_folder);
+  if (const life::JobState facts = ledger.book().state(); facts.finish)
+    ledger.reopen(facts.run, facts.turn + 1);
+  else if (!RestartPoints::is_one_in(*ledger.folder()))
+    publish_from_the_start(request);
+  ledger.inputs().clear();
+  ledger.clear_log();
+}
+
+void begin_another_job(Request& request, const std::optional<Json>& earlier, bool are_waiting) {
+  const Ledger ledger(request.job_folder);
+  const bool has_finished = earlier && ledger.finished_as();
+  const bool is_same_build = earlier && earlier->value("version", "") == version();
+  settle(request);
+  if (!earlier && !has_used_keys(ledger) && ledger.book().state().run == 0) return;
+  if (earlier && is_same_build && !has_used_keys(ledger))
+    node::note_places(*ledger.folder(), places_in(*earlier), places_after_move(request, *earlier));
+  if (earlier && is_same_computation(request, *earlier)) {
+    if (has_finished) require_first_inputs(request);
+    keep_tunables(request, *earlier);
+  }
+  if (is_same_build && !has_finished && !has_used_keys(ledger)) name_leftovers(request);
+  if (!has_used_keys(ledger)) forget_outputs(ledger.folder(), "", known_places(request));
+  RestartPoints::remove(*ledger.folder());
+  Attic(ledger.folder()).clear();
+  ledger.clear();
+  if (earlier) {
+    Request old = request;
+    old.job.parameters = earlier->at("parameters");
+    Records records(old);
+    life::forget_history(ledger.book(), records);
+  }
+  // Nodes compare builds only when they start.
+  const bool may_be_copied = is_same_build && request.machines.launcher == Launcher::user;
+  if (!are_waiting && may_be_copied) forget_earlier_run(request);
+  if (!is_same_build || (!are_waiting && !may_be_copied)) forget_keys(request);
+}
+
+}  // namespace tessel::launch

@@ -1,0 +1,214 @@
+#include "cluster/life/history.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/types/values.h"
+
+namespace tessel::life {
+namespace {
+
+/// Those that were asked for and are yet to be made, and the command's new ones.
+Values coming_values(const Values& first, const job::Changes& changes, const Command& command) {
+  job::Changes unapplied = changes;
+  std::erase_if(unapplied, [](const job::Change& change) { return change.applied.has_value(); });
+  unapplied.push_back({new_values(command.values, latest_values(first, changes))});
+  return latest_values({}, unapplied);
+}
+
+/// Makes each of these the job's first value, and the only one that its changes give. The changes
+/// must then be made again. It may be repeated after a crash.
+void hold_from_the_start(const Book& book, Records& records, const Values& held) {
+  job::Changes changes = changes_in(book);
+  for (std::size_t i = 0; i < changes.size(); ++i) {
+    job::Change& change = changes[i];
+    change.applied.reset();
+    for (auto& [name, value] : change.values)
+      if (held.contains(name)) value = held.at(name);
+    // One that has only those changes nothing now, and must not hold the next one back.
+    if (std::ranges::includes(held, change.values))
+      change.place = i > 0 ? changes[i - 1].place : job::Place{};
+    record_change(book, i, change);
+  }
+  const job::Change all{held};
+  records.set_first_values(latest_values(records.first_values(), {&all, 1}));
+}
+
+class TakingUp {
+ public:
+  TakingUp(const Book& book, Records& records, const Command& command)
+      : book_(book),
+        records_(records),
+        command_(command),
+        facts_(book.lasting_state()),
+        finished_(facts_.finish ? facts_.finish->as<Finished>() : nullptr),
+        first_(records.first_values()),
+        changes_(changes_in(book)),
+        coming_(coming_values(first_, changes_, command)) {}
+
+  Verdict run() {
+    const bool has_change = !coming_.empty();
+    const std::optional<std::string> late = finished_ != nullptr ? why_too_late() : std::nullopt;
+    const Course course = finished_ != nullptr ? reopen(late) : Course::resume;
+    if (course == Course::show_log) return {course};
+    if (course == Course::resume) records_.require_inputs(course);
+    const std::vector<std::string> paths = SavedOutputs::put_back(
+        records_.attic(), records_.published(), records_.frontier(), has_change);
+    if (has_change && !paths.empty())
+      records_.say(fmt::format(
+          "the change comes before what the job last wrote to {}, so that is taken back",
+          fmt::join(paths, ", ")));
+    if (const Values asked = ask_for(book_, first_, command_.values); !asked.empty())
+      records_.say("changing to " + describe_values(asked));
+    if (has_change && !is_starting_over()) take_end_back(late.has_value());
+    if (late) start_over();
+    return {course, late.has_value()};
+  }
+
+ private:
+  /// Whether a command that was killed had begun `start_over`.
+  bool is_starting_over() const {
+    return finished_ != nullptr && facts_.lasting && facts_.lasting->turn > finished_->turn;
+  }
+
+  /// Why the coming values cannot just follow a finished job's last iteration, if they cannot.
+  std::optional<std::string> why_too_late() const {
+    if (is_starting_over()) return "its tunables have been changed";
+    for (const auto& [name, value] : coming_) {
+      const auto limit = command_.limits.find(name);
+      if (has_had_throughout(name, value)) continue;
+      if (limit != command_.limits.end() && limit->second.is_spent)
+        return fmt::format("other iterations followed the loop that `{}` ends", name);
+      if (command_.is_on_one_machine && !is_raised_limit(name, value))
+        return fmt::format("`{}` has another value", name);
+    }
+    return std::nullopt;
+  }
+
+  bool has_had_throughout(const std::string& name, const std::string& value) const {
+    const auto agrees = [&](const job::Change& change) {
+      return !change.values.contains(name) || change.values.at(name) == value;
+    };
+    return first_.contains(name) && first_.at(name) == value &&
+           std::ranges::all_of(changes_, agrees);
+  }
+
+  bool is_raised_limit(const std::string& name, const std::string& value) const {
+    const auto limit = command_.limits.find(name);
+    if (limit == command_.limits.end() || !limit->second.is_integer) return false;
+    const auto number = [&](const std::string& text) {
+      return from_bytes<std::int64_t>(parse_value(name, Type::integer(), text).data());
+    };
+    std::optional<std::int64_t> old =
+        first_.contains(name) ? number(first_.at(name)) : limit->second.preset;
+    for (const job::Change& change : changes_)
+      if (change.applied && change.values.contains(name)) old = number(change.values.at(name));
+    return old && number(value) >= *old;
+  }
+
+  /// A job whose results all stand computes nothing unless it is changed.
+  Course reopen(const std::optional<std::string>& late) {
+    const bool has_change = !coming_.empty();
+    const bool has_just_ended = records_.publish_the_rest();
+    Results results = records_.results(has_just_ended && !has_change);
+    if (!has_change && !records_.has_whole_log()) results.lost = LostOutputs::earlier;
+    Course course = Course::from_the_start;
+    if (results.lost == LostOutputs::none && !has_change)
+      course = Course::show_log;
+    else if (results.lost != LostOutputs::earlier && !late && records_.may_have_checkpoint())
+      course = Course::repeat_end;
+    // The workers would notice too, but by then the job would no longer count as finished.
+    records_.require_inputs(course);
+    if (course == Course::show_log) return course;
+    if (course == Course::from_the_start)
+      records_.say(fmt::format("the job finished earlier, but {}, so it runs from the start",
+                               late.value_or(records_.word_of_loss())));
+    if (late) results.standing.clear();  // They are of the history that is given up.
+    // The end is taken back, so no change need follow what it wrote.
+    for (job::Output& write : results.standing)
+      write.iteration = std::min(write.iteration, finished_->iterations - 1);
+    records_.reopen(course, results.standing);
+    return course;
+  }
+
+  /// If the job has ended before a change was made, its closing lines go, so that the change can
+  /// fall before them.
+  void take_end_back(bool starts_over) {
+    if (!facts_.lasting ||
+        facts_.lasting->turn != (finished_ != nullptr ? finished_->turn : facts_.turn))
+      return;
+    const job::Place end{
+        finished_ != nullptr ? finished_->iterations : records_.frontier().place().iterations,
+        facts_.lasting->lines};
+    records_.frontier().lower(end);
+    records_.shorten_log(*facts_.lasting);
+    job::Changes changes = changes_in(book_);
+    // Only the machines know the last save of a job that has failed. They may also be beyond the
+    // first change, if this is an old copy of the directory.
+    bool knows_place = finished_ != nullptr;
+    for (std::size_t i = 0; i < changes.size(); ++i) {
+      if (changes[i].applied) continue;
+      changes[i].is_placed = std::exchange(knows_place, starts_over);
+      changes[i].place = {end.iterations, end.lines,
+                          finished_ != nullptr ? 0 : job::Place::kMayBeEarly};
+      record_change(book_, i, changes[i]);
+    }
+  }
+
+  /// Iterations are numbered otherwise once a limit has changed, so all limits hold from the start.
+  /// On one machine all values do.
+  void start_over() {
+    const Lasting nothing{facts_.turn + 1};
+    book_.add(facts_.run, nothing, Durability::synced);
+    records_.frontier().lower({});
+    records_.shorten_log(nothing);
+    Values held = latest_values({}, changes_in(book_));
+    if (!command_.is_on_one_machine)
+      std::erase_if(held, [&](const auto& one) { return !command_.limits.contains(one.first); });
+    hold_from_the_start(book_, records_, held);
+  }
+
+  const Book& book_;
+  Records& records_;
+  const Command& command_;
+  // As the command found them.
+  const JobState facts_;
+  const Finished* const finished_;
+  const Values first_;
+  const job::Changes changes_;
+  const Values coming_;
+};
+
+}  // namespace
+
+Results Results::of(const std::vector<job::Output>& writes, const std::vector<job::Output>& gone,
+                    std::int64_t iterations) {
+  using enum LostOutputs;
+  Results results{job::last_writes(writes)};
+  std::set<std::int64_t> numbers;
+  for (const job::Output& write : gone) {
+    numbers.insert(write.number);
+    results.lost = std::max(results.lost, write.iteration < iterations ? earlier : last);
+  }
+  std::erase_if(results.standing,
+                [&](const job::Output& write) { return numbers.contains(write.number); });
+  return results;
+}
+
+Verdict take_up(const Book& book, Records& records, const Command& command) {
+  return TakingUp(book, records, command).run();
+}
+
+job::Place beyond_all_shown(const Frontier& frontier, files::Publisher& publisher) {
+  return frontier.place().after({publisher.beyond_published()});
+}
+
+void forget_history(const Book& book, Records& records) {
+  const job::Changes changes = changes_in(book);
+  if (changes.empty()) return;
+  hold_from_the_start(book, records, latest_values({}, changes));
+  book.forget_changes();
+}
+
+}  // namespace tessel::life

@@ -1,0 +1,76 @@
+#include "cluster/simulator/histories/historian.h"
+
+#include <algorithm>
+
+namespace tessel::simulator {
+
+void Historian::show_line(std::size_t number, std::uint64_t line) {
+  if (number == known.lines.size()) known.lines.push_back(line);
+  if (number < known.lines.size() && known.lines[number] != line)
+    throw BrokenRule("a line that was shown came again with another value");
+}
+
+void Historian::publish(const std::string& path, const FakeFile& next) const {
+  if (!known.results.contains(path)) return;
+  for (const auto& [dataset, version] : known.results.at(path).datasets) {
+    if (project_.value_at(path, dataset) != version.value) continue;
+    if (!next.datasets.contains(dataset) || next.datasets.at(dataset).value != version.value)
+      throw BrokenRule("an earlier write replaced an intact result");
+  }
+}
+
+void Historian::start(std::int64_t iteration) {
+  if (!project_.has_first_model()) throw BrokenRule("the job was applied to its own result");
+  if (iteration < known.saved) throw BrokenRule("saved work was thrown away");
+  const auto stands = [&](const auto& result) {
+    const FakeFiles& files = project_.outputs.files;
+    return files.contains(result.first) &&
+           files.at(result.first).datasets == result.second.datasets;
+  };
+  if (std::exchange(known.is_finished, false) && std::ranges::all_of(known.results, stands))
+    throw BrokenRule("a job whose results stand was computed again");
+}
+
+void Historian::succeed(const job::Changes& changes) {
+  FakeProgram twin = project_.program();
+  for (auto state = FakeProgram::State::iterating; state != FakeProgram::State::finished;
+       state = twin.step()) {
+    if (state == FakeProgram::State::failed) throw BrokenRule("the history that is recorded fails");
+    twin.tune(changes);
+  }
+  if (twin.made() != changes) throw BrokenRule("the changes were not made where they are recorded");
+  if (!std::ranges::includes(twin.values(), known.values))
+    throw BrokenRule("a value was forgotten");
+  if (known.first_trips && twin.trips_of_first_loop() != known.first_trips)
+    throw BrokenRule("a limit was raised in vain");
+  if (twin.lines() != project_.directory.log) throw BrokenRule("the log is of another history");
+
+  FakeFiles expected;
+  for (const auto& [write, value] : twin.writes())
+    expected[write.file.path].datasets[write.dataset] = {write.number, value};
+  for (const auto& [path, file] : expected)
+    for (const auto& [dataset, version] : file.datasets)
+      if (project_.value_at(path, dataset) != version.value && !removed.contains(path) &&
+          !may_lack_any && !may_be_of_a_fork)
+        throw BrokenRule("status 0 without a result, in " + path);
+  for (const auto& [path, file] : project_.outputs.files) {
+    for (const auto& [dataset, version] : file.datasets) {
+      const bool is_expected = expected.contains(path) && expected[path].datasets.contains(dataset);
+      if (!is_expected && version.number > 0 && !excused_.contains(version.value))
+        throw BrokenRule("an output of another history stays, in " + path);
+    }
+  }
+  known.results = expected;
+  known.is_finished = true;
+  removed.clear();
+  may_lack_any = false;
+}
+
+void Historian::excuse_outputs() {
+  for (const FakeFiles* files :
+       {&project_.outputs.files, &project_.outputs.stage, &project_.directory.attic})
+    for (const auto& [path, file] : *files)
+      for (const auto& [dataset, version] : file.datasets) excused_.insert(version.value);
+}
+
+}  // namespace tessel::simulator

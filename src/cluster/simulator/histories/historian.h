@@ -1,0 +1,49 @@
+// The referee of histories.h. It knows what the user has asked for, seen and done.
+#pragma once
+
+#include "cluster/simulator/histories/fake_project.h"
+
+namespace tessel::simulator {
+
+/// It is no runtime_error, so the code under test does not catch it.
+struct BrokenRule : std::logic_error {
+  using std::logic_error::logic_error;
+};
+
+class Historian {
+ public:
+  explicit Historian(const FakeProject& project) : project_(project) {}
+
+  void show_line(std::size_t number, std::uint64_t line);
+  void publish(const std::string& path, const FakeFile& next) const;
+  /// The workers start there.
+  void start(std::int64_t iteration);
+  void save(std::int64_t iteration) { known.saved = iteration; }
+  /// A change may take back the lines beyond these, as after an end.
+  void let_stand(std::size_t lines) { known.lines.resize(std::min(known.lines.size(), lines)); }
+  /// A command has ended with status 0.
+  void succeed(const job::Changes& changes);
+  /// All the outputs that are there now may stay, whichever history they are of.
+  void excuse_outputs();
+  /// So may one that followed a run's last iteration, if the next does not write it again.
+  void excuse(std::uint64_t value) { excused_.insert(value); }
+
+  /// What goes back with the job's directory, if that is restored.
+  struct Knowledge {
+    std::vector<std::uint64_t> lines;  // That were shown, and must stand.
+    life::Values values;               // That the job is sure to have been given.
+    std::int64_t saved = 0;            // It must not go back beyond this.
+    std::optional<int> first_trips;    // If that limit was changed when the job had finished.
+    FakeFiles results;                 // Of the last success, while no change has followed.
+    bool is_finished = false;          // No worker has started since that.
+  } known;
+  std::set<std::string> removed;  // By the user, while the job may have been unfinished.
+  bool may_lack_any = false;  // Outputs that come back without the job's count pass for emptied.
+  bool may_be_of_a_fork = false;
+
+ private:
+  const FakeProject& project_;
+  std::set<std::uint64_t> excused_;  // By their values.
+};
+
+}  // namespace tessel::simulator

@@ -1,0 +1,47 @@
+"""The simulator finds nothing wrong in a job's history, and does find old bugs when their fixes are taken out."""
+
+import subprocess
+
+import pytest
+
+from faults.test_simulator import SIMULATOR, plant
+
+PUBLISHER = "../base/files"
+# The folder and the file, its right text, the wrong text, and what the simulator must say.
+PLANTED = {
+    "the frontier is not synced": ("life", "frontier.cpp", "further, Durability::synced", "further, Durability::cached", "came again"),
+    "a change ignores shown lines": ("life", "frontier.cpp", "place().after(shown)", "place().after({shown.iterations})", "came again"),
+    "a change ignores published files": ("life", "history.cpp", "{publisher.beyond_published()}", "{}", "another history stays"),
+    "the same on one machine": ("life", "saved_outputs.cpp", "frontier.raise({write.iteration + 1});", "", "another history stays"),
+    "a failed job's files stay": ("life", "saved_outputs.cpp", "attic.restore(old_name, path);", "", "another history stays"),
+    "a change falls beyond the failure": ("life", "saved_outputs.cpp", "if (failed_after)", "if (false)", "did not finish"),
+    "a change follows an end that is taken back": ("life", "history.cpp", "finished_->iterations - 1", "finished_->iterations", "did not finish"),
+    "closing lines stay": ("life", "history.cpp", "records_.shorten_log(*facts_.lasting);", "", "log is of another history"),
+    "a spent limit follows the last iteration": ("life", "history.cpp", "limit->second.is_spent", "false", "raised in vain"),
+    "results that stand are computed again": ("life", "history.cpp", "results.lost == LostOutputs::none && !has_change", "false", "computed again"),
+    "no result is shielded": ("life", "history.cpp", "if (late) results.standing.clear();", "results.standing.clear();", "intact result"),
+    "a finished job always starts over": ("life", "history.cpp", "records_.may_have_checkpoint()", "false", "thrown away"),
+    "a job is applied to its own result": ("life", "history.cpp", "finished.\n    records_.require_inputs(course);", "", "own result"),
+    "a restored output directory passes": (PUBLISHER, "publisher.cpp", "found && *found < known->second", "false", "without a result"),
+}
+
+
+def simulate(program, first, count):
+    return subprocess.run([program, "histories", str(first), str(count)], capture_output=True, text=True, check=False)
+
+
+def test_no_history_breaks_a_rule():
+    done = simulate(SIMULATOR, 0, 3_000)
+    assert done.returncode == 0, f"{done.stdout}{done.stderr}Replay one with: {SIMULATOR} histories SEED"
+
+
+@pytest.mark.parametrize("seed", [9_704, 19_571])
+def test_nor_does_one_that_did(seed):
+    assert simulate(SIMULATOR, seed, 1).returncode == 0
+
+
+@pytest.mark.parametrize("bug", PLANTED)
+def test_a_planted_bug_is_caught(tmp_path, bug):
+    folder, *change = PLANTED[bug]
+    planted, complaint = plant(tmp_path, folder, change)
+    assert any(complaint in simulate(planted, first, 100).stdout for first in range(0, 20_000, 100))
