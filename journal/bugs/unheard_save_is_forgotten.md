@@ -10,7 +10,10 @@ rest are put back to 87. Every disk and process within reach is the same in both
 and [what `status` has shown](save_shown_by_status_is_forgotten.md), both also by [a keeper that has run throughout](living_keeper_ignores_noted_saves.md). So no save that anybody was told of is lost. To wait for every machine after each restart would not help when all are put back, and would pause jobs that have lost one for good.
 
 **An independent check** of this argument found it sound only if every disk that knew of the save is put back. Otherwise the job can pause in both histories, and [it now does](one_old_disk_outvotes_a_paused_machine.md).
-It also found that a node which is stopped while no client listens prints the last save on its own standard error. Nothing records that message, so that save can be forgotten too.
+It also found that a node which is stopped while no client listens printed the last save on its own standard error. Nothing records that message, so it now names no save.
+
+**Why a restarted node's word counts at all.** After a power cut every node is restarted, and none has anybody to catch up from. So its promise counts only beside a witness that would expose an old disk, or when nobody is missing.
+It gets the chosen record before it accepts anything. We also thought of telling a restored disk by its inodes, but a snapshot keeps those, and a sound move does not.
 
 **Cost.** Iterations are repeated.
 

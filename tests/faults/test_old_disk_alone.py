@@ -1,12 +1,17 @@
 """A restarted node needs more than the word of a submitter that was away, if no directory is shared."""
 
 import shutil
+import signal
+import time
 
-from faults.test_memory import furthest, kill_submitter
+import pytest
+
+from faults.test_memory import furthest, kill_submitter, signal_submitter
 from support import wait_until
 
 
-def test_an_old_disk_does_not_outvote_a_paused_machine(integer_job):
+@pytest.mark.parametrize("lives_on", [False, True], ids=["a new submitter", "one that was out of touch"])
+def test_an_old_disk_does_not_outvote_a_paused_machine(integer_job, lives_on):
     job = integer_job
     job.processes, job.options = 2, ["--machines", 2, "--simulated"]
 
@@ -20,7 +25,11 @@ def test_an_old_disk_does_not_outvote_a_paused_machine(integer_job):
     start_node("a")
     start_node("b")
     job.wait_for("saved")
-    kill_submitter(job)
+    if lives_on:
+        signal_submitter(job, signal.SIGSTOP)
+        time.sleep(7)  # Until the coordinator gives it up, news of saves piles up for it to read.
+    else:
+        kill_submitter(job)
     with job.standing_still():
         shutil.copytree(job.scratch("a"), job.directory / "earlier")
     before = furthest(job)
@@ -29,8 +38,11 @@ def test_an_old_disk_does_not_outvote_a_paused_machine(integer_job):
     job.kill("a", erase=True)
     reached = furthest(job)
     (job.directory / "earlier").rename(job.scratch("a"))
-    (job.directory / "job/addresses/client").unlink()
-    job.submit()
+    if lives_on:
+        signal_submitter(job, signal.SIGCONT)
+    else:
+        (job.directory / "job/addresses/client").unlink()
+        job.submit()
     start_node("a")
     start_node("c")
     wait_until(lambda: job.events("resumed") or job.events("paused"), "the job to go on or pause")

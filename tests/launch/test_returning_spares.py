@@ -2,12 +2,14 @@
 
 import shutil
 
+import pytest
 from held import printed
 
 from support import copy_keys, wait_until
 
 
-def test_one_machine_more_than_it_last_had_is_not_one_missing(held):
+@pytest.mark.parametrize("newcomers", ["d", "defgh"])
+def test_one_machine_more_than_it_last_had_is_not_one_missing(held, newcomers):
     def join(name):
         shutil.rmtree(held.directory / name, ignore_errors=True)
         copy_keys(held.job, held.directory / name)
@@ -26,5 +28,5 @@ def test_one_machine_more_than_it_last_had_is_not_one_missing(held):
     held.kill_everything()
     shutil.rmtree(held.directory / "scratch/c")
     held.allow()
-    run, _ = start("dabc")
+    run, _ = start(newcomers + "abc")
     assert run.wait(timeout=120).stdout == printed()

@@ -34,6 +34,8 @@ def report(summaries):
         print(f"{counts.total()} {key}:", dict(counts.most_common()))
     print("events at which the disks were verified:", sum(one["verified"] for one in whole))
     print("most iterations lost:", max((one["most_lost"] for one in whole), default=0))
+    for at, what in enumerate(["trips of a member", "finished members"]):
+        print(f"most {what} lost:", max((one.get("lost_of_members", (0, 0))[at] for one in whole), default=0))
     print("runs that needed --accept-older:", sum(one["went_back"] for one in whole))
     print("seeds with findings:", sorted(one["seed"] for one in summaries if one["findings"]))
 

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 
 from faults import traces
 from faults.traces import MOST_LOST
+from promises import members
 from promises.programs import GRAPH
 from support import files_in
 
@@ -165,6 +166,14 @@ def lost_iterations(world):
             yield f"{world.most_lost} iterations were lost"
 
 
+def lost_members(world):
+    if not world.went_back:
+        visits = members.visits_in(world.directory / "trace.members")
+        world.lost_of_members = members.most_trips_lost(visits), members.most_members_lost(visits)
+        if max(world.lost_of_members) > MOST_LOST:
+            yield "a member lost {} trips, and an epoch {} finished members".format(*world.lost_of_members)
+
+
 def same_layout(world):
     asked = {command.processes for command in world.commands}
     for event in world.events():
@@ -215,4 +224,4 @@ def no_needless_pause(world):
 
 
 CHECKS = [same_bytes, whole_files, each_line_once, exit_status, well_formed_events, resumes_from_the_latest,
-          two_copies, lost_iterations, same_layout, stays_finished, no_needless_pause]
+          two_copies, lost_iterations, lost_members, same_layout, stays_finished, no_needless_pause]

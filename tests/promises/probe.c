@@ -254,7 +254,18 @@ int64_t inside_reduction(int64_t index) {
   return 0;
 }
 
-// For a member of an `each` to call. Members run ahead of the count, so they leave no trace.
+// Members run ahead of the job's count, so they have a trace of their own: see members.py.
+int64_t trace_member(int64_t member, int64_t trip) {
+  Path path;
+  snprintf(path, sizeof path, "%s.members", setting("PROBE_TRACE"));
+  if (access(setting("PROBE_TRACE"), F_OK) != 0) return 0;
+  int file = open(path, O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+  dprintf(file, "%ld %ld %ld %ld\n", member, trip, now(), born);
+  close(file);
+  return 0;
+}
+
+// For a member of an `each` to call.
 int64_t dawdle(int64_t unused) {
   usleep(atol(setting("PROBE_PACE")));
   return 0;

@@ -81,6 +81,7 @@ def run_trial(seed, directory, large=False, script=Steering, **changes):
         "commands": len(world.commands),
         "verified": world.verified,
         "most_lost": world.most_lost,
+        "lost_of_members": getattr(world, "lost_of_members", (0, 0)),
         "went_back": bool(world.went_back),
         "findings": world.findings,
     }

@@ -27,7 +27,11 @@ void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTer
                       .partner = roster.seats.at(roster.partner_of(seat)).dock,
                       .ward = roster.seats.at(roster.seats.at(seat).ward).dock},
       Copier::Handlers{
-          .on_synced = std::bind_front(&protocol::Member::copy_synced, member_),
+          .on_synced =
+              [this](const auto&... copy) {
+                flush_lines();  // So that the news of members' inputs is ahead of the save.
+                member_->copy_synced(copy...);
+              },
           .on_failure = [this](Kind kind, std::string text) { fail(kind, std::move(text)); }});
 }
 

@@ -358,8 +358,13 @@ class Node {
     if (!outcome) return;
     if (coordinator && coordinator->ended() && outcome->is_final())
       directory_.leave_dismissal(*outcome);
+    // Nobody may be told of a save that the job's directory has not recorded.
+    std::string message = outcome->message;
+    const std::string save = protocol::words_for_save(outcome->saved.point());
+    if (const auto at = message.find(save); !outcome->heard && at != std::string::npos)
+      message.erase(at, save.size());
     // This may fail: the submitter's disk may be full, or its `ssh` long gone.
-    if (!outcome->message.empty()) std::fputs((outcome->message + "\n").c_str(), stderr);
+    if (!message.empty()) std::fputs((message + "\n").c_str(), stderr);
     leave(outcome->status);
   }
 

@@ -47,7 +47,7 @@ struct Circumstances {
   std::set<CheckpointId> damaged;
   /// Nodes within reach still follow another coordinator, and may know what old disks do not.
   bool is_contested = false;
-  /// The client was away while the job ran, and the machines could leave it no notes.
+  /// A machine that is missing may have a save of which the client could not hear.
   bool has_missed_saves = false;
 };
 

@@ -203,7 +203,6 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
   contacts_.insert(client);
   arrivals_.refusals.erase(client);
   if (attach.archived) note_archive(*attach.archived);
-  client_has_seen_work_ = attach.has_seen_work;
   note(attach.memory);
   take_changes(attach.changes);
   // Rank 0 must hear of it before any later save, from which on the client trusts its outputs.
@@ -228,6 +227,12 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
 }
 
 void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
+  if (const auto* reply = std::get_if<HeartbeatReply>(&message)) {
+    follower.last_reading = now_;
+    follower.reply.health = reply->health;
+    if (reply->is_unasked) return;
+    follower.reply = *reply;
+  }
   follower.silence = 0;
   if (auto* lines = std::get_if<PrintedLines>(&message)) {
     if (leading() && leading()->crash) leading()->crash->idle_for = 0;
@@ -243,7 +248,6 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
     return clients_.print(std::move(*lines));
   }
   if (std::holds_alternative<Underway>(message) && leading()) leading()->stalled_for = 0;
-  if (auto* reply = std::get_if<HeartbeatReply>(&message)) follower.reply = *reply;
   if (std::holds_alternative<Leaving>(message)) return note_notice(follower);
   if (auto* fault = std::get_if<Fault>(&message)) {
     if (fault->epoch != epoch_) return;
@@ -262,10 +266,8 @@ void Coordinator::lost(const Peer& peer) {
 void Coordinator::drop(const Peer& peer, const std::string& why) {
   auto gone = followers_.extract(peer);
   if (gone.empty()) return;
-  // A run of lost packets may have silenced it. It comes back as a spare, which is never named.
-  Stragglers::Case* const slow = stragglers_.case_against_network(peer);
-  if (slow && gone.mapped().silence >= ticks::recent && leader() && leader()->is_holder(peer))
-    name_straggler(gone.mapped(), *slow, "It has now fallen silent");
+  if (gone.mapped().silence >= ticks::recent)
+    name_if_lossy(gone.mapped(), "It has now fallen silent");
   last_loss_ = now_;
   if (preparing()) {
     preparing()->unanswered.erase(peer);

@@ -178,6 +178,7 @@ class Coordinator {
     NodeProfile profile;
     int silence = 0;
     HeartbeatReply reply;
+    Ticks last_reading = 0;   // Of its health, which it sends even if it hears nothing.
     bool joining = false;     // It may not be counted on until a new epoch has saved.
     std::string unfit;        // Why it is left out of epochs, such as a full disk, if it is.
     bool pardonable = false;  // It may be fit after all, so try it before pausing.
@@ -219,6 +220,7 @@ class Coordinator {
   void tick(Preparing& phase);
   bool has_waited_enough(const Preparing& phase) const;
   bool expects_absentees() const;
+  bool may_lack_a_save() const;
   Circumstances circumstances() const;
   /// What it lacks to take a holder's place, or nothing.
   std::string shortfall_of(const Follower& follower) const;
@@ -236,6 +238,7 @@ class Coordinator {
   void lead(Choice choice);
   void hear(Leading& phase, const Peer& peer, Message message);
   void tick(Leading& phase);
+  void name_if_lossy(const Follower& follower, const char* outlook);
   void name_straggler(const Follower& follower, Stragglers::Case& slow, const char* outlook);
   void warn_of_earlier_copies(const Choice& choice);
   void note_iteration(Leading& phase, std::int64_t reached);
@@ -325,8 +328,7 @@ class Coordinator {
   // What outlasts an epoch.
   std::int64_t iteration_ = 0;
   job::Point furthest_saved_;
-  bool client_has_seen_work_ = false;  // As in `Attach`.
-  std::string last_caveat_;            // Of any epoch so far.
+  std::string last_caveat_;  // Of any epoch so far.
   Archiving archiving_;
   Needs needs_;
   Pacer pacer_;

@@ -36,11 +36,8 @@ void Coordinator::halt_and_stop() {
   // Before its first epoch, a coordinator may not have heard of the saves yet.
   std::string message = (leader() && leader()->record().checkpoint.is_start()) || !job_.saves
                             ? "the job was stopped with nothing saved"
-                            : "the job was stopped; the same command resumes it";
-  if (const std::int64_t saved = clients_.saved(); saved > 0) {
-    message = fmt::format(
-        "the job was stopped with iteration {} saved; the same command resumes it", saved);
-  }
+                            : fmt::format("the job was stopped{}; the same command resumes it",
+                                          words_for_save(clients_.witnessed().point()));
   finish({.status = ExitStatus::try_later, .message = std::move(message), .stopped = true});
 }
 

@@ -261,6 +261,8 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
   if (fault.kind == Fault::Kind::unreachable && leader.is_holder(fault.other)) {
     Follower& accused = followers_.at(fault.other);
     if (accused.silence >= ticks::recent) return drop(fault.other, "stopped answering");
+    for (const Follower* end : {&follower, &accused})
+      name_if_lossy(*end, "One of its links has now failed");
     what = cut_between(follower, accused);
   }
   fail(fault.kind, what);

@@ -199,7 +199,8 @@ void Machine::tick() {
     ended_ = coordinator_->ended();
     if (coordinator_->resignation()) resign();
   } else if (!followed_.coordinator.empty()) {
-    if (++silence_ >= ticks::silence) lose_coordinator("stopped answering");
+    if (++silence_ >= ticks::silence) return lose_coordinator("stopped answering");
+    if (silence_ >= ticks::second && silence_ % ticks::call == 0) member_.tell_health();
   } else if (alone_for_ > patience_s_ * ticks::second) {
     ended_ = Outcome{ExitStatus::try_later,
                      fmt::format("nothing was heard of the job for {} s", patience_s_)};

@@ -92,6 +92,12 @@ HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
           world_.crew.spot()};
 }
 
+void Member::tell_health() {
+  if (phase_ == Phase::seated)
+    world_.messenger.send(coordinator_,
+                          HeartbeatReply{.health = world_.crew.health(), .is_unasked = true});
+}
+
 void Member::obey(const Order& order) {
   if (order.epoch != hard_state_.promised) return;  // This fences off earlier epochs.
   const auto* adopt = std::get_if<Adopt>(&order.what);

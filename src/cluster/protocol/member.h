@@ -31,6 +31,8 @@ class Member {
   // From the coordinator that the node follows.
   void prepare(const Peer& coordinator, const Prepare& request);
   HeartbeatReply answer(const Heartbeat& heartbeat);
+  /// For when no heartbeats come.
+  void tell_health();
   void halt(const Halt& halt);
   void salvage(const Peer& coordinator, const ArchiveRequest& request);
   /// Ends the epoch here. It cannot be taken up again.

@@ -1,14 +1,52 @@
 #include "cluster/protocol/memory.h"
 
+#include <algorithm>
+#include <numeric>
 #include <tuple>
+#include <vector>
 
 #include "base/hash.h"
 
 namespace tessel::protocol {
+namespace {
 
-void Muster::add(const NodeProfile& machine) {
+std::uint64_t digest_of(const NodeProfile& machine) {
   const std::string host = machine.dock.address.substr(0, machine.dock.address.rfind(':'));
-  machines += hash_text(machine.name + '\0' + host + '\0' + machine.scratch);
+  return hash_text(machine.name + '\0' + host + '\0' + machine.scratch);
+}
+
+/// Meets in the middle: whether two of the smallest subsets add up to one of the `goals`.
+bool has_subset_sum(const std::vector<std::uint64_t>& values,
+                    std::initializer_list<std::uint64_t> goals) {
+  constexpr std::size_t kMostSubsets = 1 << 16;
+  std::vector<std::uint64_t> sums{0};
+  std::vector<std::size_t> ends{0};  // Of each subset, the place after its last value.
+  for (std::size_t at = 0; at < sums.size() && sums.size() < kMostSubsets; ++at) {
+    for (std::size_t next = ends[at]; next < values.size(); ++next) {
+      sums.push_back(sums[at] + values[next]);
+      ends.push_back(next + 1);
+    }
+  }
+  std::ranges::sort(sums);
+  return std::ranges::any_of(sums, [&](std::uint64_t sum) {
+    return std::ranges::any_of(
+        goals, [&](std::uint64_t goal) { return std::ranges::binary_search(sums, goal - sum); });
+  });
+}
+
+}  // namespace
+
+void Muster::add(const NodeProfile& machine) { machines += digest_of(machine); }
+
+bool Muster::is_among(std::span<const NodeProfile* const> sure,
+                      std::span<const NodeProfile* const> others) const {
+  std::uint64_t lacking = machines;
+  for (const NodeProfile* machine : sure) lacking -= digest_of(*machine);
+  std::vector<std::uint64_t> digests;
+  for (const NodeProfile* machine : others) digests.push_back(digest_of(*machine));
+  const std::uint64_t surplus = std::reduce(digests.begin(), digests.end()) - lacking;
+  return machines != 0 &&
+         (lacking == 0 || surplus == 0 || has_subset_sum(digests, {lacking, surplus}));
 }
 
 void Unheard::include(const Unheard& other) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "cluster/protocol/reports.h"
 #include "cluster/protocol/roster.h"
@@ -22,6 +23,10 @@ struct Muster {
   std::uint64_t machines = 0;
 
   void add(const NodeProfile& machine);
+  /// Whether its machines are the `sure` ones and some of the `others`. A digest can only be
+  /// searched, so this may miss it if over 20 others are about evenly its own and not.
+  bool is_among(std::span<const NodeProfile* const> sure,
+                std::span<const NodeProfile* const> others) const;
   bool operator==(const Muster&) const = default;
   TESSEL_FIELDS(epoch, machines)
 };

@@ -83,23 +83,25 @@ bool Coordinator::expects_absentees() const {
          now_ - *last_loss_ < ticks::absentees;
 }
 
+/// A client cannot tell a job that has died from one that goes on without it, however long it has
+/// lived. It knows only from a stop, or from the notes in its directory. Failing those, a later
+/// save may lie on any machine of the last epoch that is not back.
+bool Coordinator::may_lack_a_save() const {
+  const auto can_note = [](auto& one) { return one.second.profile.shares_directory; };
+  if (ceiling_ || std::ranges::all_of(followers_, can_note)) return false;
+  const bool knows_voters = record_ && record_->epoch.number == muster_.epoch;
+  std::vector<const NodeProfile*> voters, others;
+  for (const auto& [peer, follower] : followers_) {
+    const bool votes =
+        knows_voters && record_->configurations.back().contains(follower.profile.store);
+    (votes ? voters : others).push_back(&follower.profile);
+  }
+  return !muster_.is_among(voters, others);
+}
+
 Circumstances Coordinator::circumstances() const {
   const Ticks quiet = now_ - arrivals_.last;
   const auto is_recent = [&](auto& refusal) { return now_ - refusal.second < ticks::recent; };
-  // If the same machines are all back, no later save can lie out of reach.
-  Muster present{muster_.epoch};
-  for (const auto& [peer, follower] : followers_) present.add(follower.profile);
-  // One or two that the last epoch lacked may have come too.
-  bool are_all_back = present == muster_;
-  std::set<std::uint64_t> others{0};
-  for (const auto& [peer, follower] : followers_) {
-    Muster one;
-    one.add(follower.profile);
-    are_all_back |= muster_.machines != 0 &&
-                    others.contains(present.machines - muster_.machines - one.machines);
-    others.insert(one.machines);
-  }
-  const auto can_note = [](auto& one) { return one.second.profile.shares_directory; };
   return {
       .epoch = epoch_,
       .coordinator = self_,
@@ -113,8 +115,7 @@ Circumstances Coordinator::circumstances() const {
                                ticks::first_arrivals(arrivals_.last_of_first_wave),
       .damaged = damaged_,
       .is_contested = quiet < ticks::refusals && std::ranges::any_of(arrivals_.refusals, is_recent),
-      .has_missed_saves = !client_has_seen_work_ && !ceiling_ && !are_all_back &&
-                          !std::ranges::all_of(followers_, can_note)};
+      .has_missed_saves = may_lack_a_save()};
 }
 
 /// A slow machine is better than one that may stop the job altogether. A first trouble may be

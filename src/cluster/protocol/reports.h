@@ -77,6 +77,11 @@ inline constexpr char kUnconfirmedStop[] = "the job is perhaps not stopped yet";
 inline constexpr char kForgetfulStop[] =
     "the job is perhaps not stopped yet: all its known machines have left, but their disks are "
     "erased or old, so they cannot tell if it has moved to others";
+/// What a stop's message says of the last save.
+inline std::string words_for_save(job::Point saved) {
+  if (saved.iteration > 0) return " with iteration " + std::to_string(saved.iteration) + " saved";
+  return saved.interim > 0 ? " with part of its first iteration saved" : "";
+}
 /// How a stop's message ends if other machines could not go on from the archive.
 inline constexpr char kKeepMachines[] = ", but the archive may lack it, so keep these machines";
 

@@ -67,8 +67,8 @@ void Coordinator::watch_for_stragglers(Leading& phase) {
   }
   const double unavoidable = unavoidable_cost(costs, std::ssize(followers_) - std::ssize(working));
   for (const auto& [peer, follower] : followers_) {
-    // A machine whose heartbeats are lost has shown neither that it is slow nor that it is well.
-    if (follower.silence >= ticks::recent) continue;
+    // A machine whose readings are lost has shown neither that it is slow nor that it is well.
+    if (now_ - follower.last_reading >= ticks::recent) continue;
     std::optional<Slowness>& found = findings[peer];
     if (found && (found->cost -= unavoidable) < kLeastCost) found.reset();
     Stragglers::Case* slow = stragglers_.observe(peer, std::move(found), now_);
@@ -82,7 +82,7 @@ std::optional<Slowness> Coordinator::judge(const Baseline& baseline,
                                            const Follower& follower) const {
   const HeartbeatReply& reply = follower.reply;
   // A machine that is silent is about to be lost, and its last reading is stale.
-  if (reply.epoch != epoch_ || !reply.health || follower.silence >= ticks::recent)
+  if (reply.epoch != epoch_ || !reply.health || now_ - follower.last_reading >= ticks::recent)
     return std::nullopt;
   Health health = *reply.health;
   // TCP goes on sending to a machine that has vanished, and the sender counts each try as a loss.
@@ -105,6 +105,14 @@ bool Coordinator::can_do_without(const Follower& slow) const {
       better.insert(follower.profile.kernel);
   }
   return std::ssize(better) >= machines_needed(job_);
+}
+
+/// A run of lost packets may put a machine out of work before it has been slow for long enough. It
+/// is then a spare, which is never named.
+void Coordinator::name_if_lossy(const Follower& follower, const char* outlook) {
+  Stragglers::Case* const slow = stragglers_.case_against_network(follower.profile.peer);
+  if (slow && leader() && leader()->is_holder(follower.profile.peer))
+    name_straggler(follower, *slow, outlook);
 }
 
 void Coordinator::name_straggler(const Follower& follower, Stragglers::Case& slow,

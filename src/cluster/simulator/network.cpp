@@ -85,6 +85,7 @@ bool Network::connects_all(const std::set<int>& hosts) const {
 void Network::send(Process& from, const Peer& to, Message message) {
   TESSEL_CHECK(!to.empty(), "a message has a receiver");
   tap(from, to, message);
+  if (!one_way_cuts_.empty() && one_way_cuts_.contains({from.host(), find(to)->host()})) return;
   Ends ends{number_of(from.peer()), number_of(to)};
   Link& link = links_[ends];
   link.queue.emplace_back(clock_.now(), std::move(message));

@@ -77,6 +77,8 @@ class Network {
   /// As with a wrong MTU: copies, printed lines and the job do not reach the host from another.
   void lose_large_packets(int host) { choked_.insert(host); }
   bool carries_much(int from, int to) const { return from == to || !choked_.contains(to); }
+  /// From now on, nothing that one host sends reaches the other. The way back works.
+  void deafen(int from, int to) { one_way_cuts_.emplace(from, to); }
   void mend_all() { cuts_.clear(); }
   bool connects(int host, int other) const { return !cuts_.contains(std::minmax(host, other)); }
 
@@ -103,6 +105,7 @@ class Network {
   std::map<int, Peer> directory_;
   std::map<Ends, Link> links_;
   std::map<std::pair<int, int>, Cut> cuts_;
+  std::set<std::pair<int, int>> one_way_cuts_;
 };
 
 }  // namespace tessel::simulator
