@@ -146,8 +146,8 @@ def test_the_period_of_saves_holds_in_a_loop_of_slow_extern_calls(tessel, slow_p
 
 
 @pytest.mark.parametrize("slow_pass, options", [
-    (0, SAVED), (1, SAVED), (1, ["--job", "job"]),
-], ids=["first", "second", "one machine"])
+    (0, SAVED), (1, SAVED), (1, ["--job", "job"]), (0, ["--job", "job"]),
+], ids=["first", "second", "one machine", "first on one machine"])
 def test_a_stop_keeps_such_a_loops_trips(tessel, slow_pass, options):
     hold, command = tessel.write("", "hold"), ["run", write(tessel, SLOW_EXTERN.replace("PASS", str(slow_pass))), "-n", 2, *options]
     job = tessel.start(*command)

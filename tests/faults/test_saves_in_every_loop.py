@@ -51,6 +51,33 @@ def test_a_loop_of_scalars_resumes_from_inside(tessel, loop):
     assert (tessel.directory / "out/h.npy").read_bytes() == (tessel.directory / "h.npy").read_bytes()
 
 
+MENDED = f"""tunable step = 1
+    var u: [0..1] int
+    fn walk(by: int) {{ for k in 0..900 {{ u += by; assert {TRIP} == 0 }} }}
+    iterate pass in 0..1 {{ walk(2 * step); assert step == 2 }}
+    print sum(u)
+    output u""".replace("by", "stride")
+
+
+@pytest.mark.parametrize("options", [[*SAVED, "--scratch", "disks"], SAVED[2:]], ids=["two machines", "one"])
+def test_a_tunable_mends_a_trip_that_failed_after_a_save_inside_it(tessel, options):
+    hold, command = tessel.write("", "hold"), ["run", write(tessel, MENDED), "-n", 2, "--save-period", 1, *options]
+    job = tessel.start(*command)
+    job.wait_for_event(tessel.directory / "events", "saved" if "disks" in options else "restart_point")
+    hold.unlink()
+    job.wait(status=1)
+    printed = tessel(*command, "--set", "step=2").stdout
+    again = sum(count > 2 for count in visits(tessel).values())
+    assert again < 900 and printed == f"{2 * (900 - again) + 4 * again}\n"
+    if "disks" in options:  # A run from the start makes the change at the same trip.
+        output = tessel.directory / "u.npy"
+        first = output.read_bytes()
+        output.unlink()
+        shutil.rmtree(tessel.directory / "disks")
+        assert tessel(*command, "--accept-older").stdout == printed and output.read_bytes() == first
+        assert visits(tessel)[1000] == 4
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_loops_offer_no_save.md")
 def test_a_loop_of_scalars_is_saved_after_the_last_iteration_of_a_job_with_tunables(tessel):
     program = tessel.write("tunable limit = 1\nvar h = 1\niterate pass in 0..limit { h += 1 }\nfor k in 0..200000 { h = (31 * h + k) % 1009 }\nprint h")

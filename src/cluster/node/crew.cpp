@@ -132,6 +132,8 @@ void Crew::hear(int index, WorkerMessage message) {
         if (++epoch_->running == count()) member_->workers_running();
       },
       [&](says::Read& read) {
+        // So the keeper can tell which lines rest on an input.
+        if (!epoch_->lines.lines.empty()) flush_lines();
         std::ranges::move(read.inputs, std::back_inserter(epoch_->lines.inputs));
       },
       [&](says::Drafting& drafting) { piece_folders_[epoch_->roster.epoch] = drafting.folder; },
