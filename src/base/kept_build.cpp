@@ -168,11 +168,11 @@ void keep(const fs::path& path, const std::string& id, const std::string& job,
   for (const fs::path& part : path)
     if (!status_if_present(above /= part)) OwnFolder::make(above);
   const OwnFolder builds = OwnFolder::make(path);
-  open_safe_folder(path);  // Or the copy would never be run.
   const OwnFolder jobs = builds.make_folder(id + kJobs);
   if (!jobs.has(job) || (!directory.empty() && jobs.read(job) != directory))
     jobs.replace(job, directory);
   jobs.remove(job + kMissed);
+  open_safe_folder(path);  // Or the copy would never be run.
   if (is_kept(builds, id)) return;
   // Thousands of nodes may share this folder, and one copy serves them all.
   const FileDescriptor lock = builds.open("lock", O_RDWR | O_CREAT);
@@ -198,6 +198,21 @@ std::optional<std::string> kept_command(const std::string& version) try {
 std::string command_of_this_build() {
   const std::string installed = kInstallation.command();
   return kInstallation.is_replaced() ? kept_command(version()).value_or(installed) : installed;
+}
+
+std::string kept_command_in_shell() {
+  return "\"${TESSEL_BUILDS:-${XDG_DATA_HOME:-$HOME/.local/share}/tessel/builds}\"/" +
+         id_in(version()) + "/bin/tessel";
+}
+
+std::vector<std::string> held_directories(const std::string& prefix) try {
+  std::vector<std::string> directories;
+  if (const auto jobs = OwnFolder::find(builds_path() / (id_in(version()) + kJobs)))
+    for (const std::string& name : jobs->names())
+      if (name.starts_with(prefix)) directories.push_back(jobs->read(name).value_or(""));
+  return directories;
+} catch (const std::runtime_error&) {
+  return {};
 }
 
 std::string command_for_child() {

@@ -11,6 +11,7 @@
 #include <future>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace tessel {
 
@@ -20,8 +21,14 @@ std::optional<std::string> kept_command(const std::string& version);
 /// A path at which other machines, or later commands, find this build: where it was installed, or
 /// once another build has been put there, where it is kept.
 std::string command_of_this_build();
-/// The same for a child of this process, which can do without either unless this is a bundle.
+/// For a shell on a machine that has another home: where this build is kept there.
+std::string kept_command_in_shell();
+/// As `command_of_this_build`, for a child of this process, which can do without either unless this
+/// is a bundle.
 std::string command_for_child();
+
+/// The directories of the jobs for which this build is kept, and whose names start with `prefix`.
+std::vector<std::string> held_directories(const std::string& prefix);
 
 /// Keeps this build for a job, on a thread of its own. If that fails, the job goes on without.
 class BuildHold {

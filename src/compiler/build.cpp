@@ -73,6 +73,8 @@ const Words kOptionalFlags = {"-fno-loop-unroll-and-jam",
 const std::string kKeepBranches = "-fno-tree-loop-if-convert";
 const std::string kShorterVectors = "-mprefer-vector-width=256";
 
+const std::string kUnalignedMoves = "-Wa,-muse-unaligned-vector-move";
+
 Words levels_for([[maybe_unused]] Processors processors) {
 #ifdef __x86_64__
   if (processors == Processors::any) return {"x86-64-v4", "x86-64-v3", "x86-64"};
@@ -124,6 +126,7 @@ std::string cache_name(const Words& flags, std::string_view code) {
     Hasher hasher(seed);
     for (const EmbeddedFile& header : kernel_headers()) hasher.add(header.text);
     for (const std::string& flag : flags) hasher.add(flag);
+    hasher.add(kUnalignedMoves);
     hasher.add(code);
     name += fmt::format("{:016x}", hasher.value());
   }
@@ -301,7 +304,7 @@ class BuildFolder {
     // that has this option makes that harmless.
     const Words assemble = {"-c", stem + ".s", "-o", stem + ".o"};
     Words tolerant = assemble;
-    tolerant.push_back("-Wa,-muse-unaligned-vector-move");
+    tolerant.push_back(kUnalignedMoves);
     if (!attempt(tolerant).end.succeeded()) run(assemble);
   }
 

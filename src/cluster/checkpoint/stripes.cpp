@@ -41,6 +41,10 @@ std::vector<std::filesystem::path> files_of_copy(const std::filesystem::path& fi
     char target[PATH_MAX];
     const ssize_t length =
         ::readlinkat(folder->descriptor().get(), link.filename().c_str(), target, sizeof target);
+    if (length < 0 && errno == EINVAL) {  // It was copied by a program that follows links.
+      files.push_back(link);
+      continue;
+    }
     if (length < 0 && errno != ENOENT) throw_errno("cannot read the link " + link.string());
     if (length < 0) break;
     files.emplace_back(std::string(target, length));

@@ -130,20 +130,6 @@ std::vector<Json::json_pointer> paths_in(const Json& description) {
   return paths;
 }
 
-/// Where the path is if it has moved with the job's directory.
-std::string moved_along(const fs::path& job_directory, const Json& description,
-                        const std::string& old_path) {
-  fs::path from = description.value("job", ""), to = job_directory;
-  if (from == to) return old_path;
-  while (from.has_filename() && from.filename() == to.filename()) {
-    from = from.parent_path();
-    to = to.parent_path();
-  }
-  const std::string start = from / "";
-  if (!(old_path + "/").starts_with(start)) return old_path;
-  return old_path.size() > start.size() ? to / old_path.substr(start.size()) : to;
-}
-
 /// Makes `earlier` agree with the request wherever that has followed the job's directory.
 void follow_move(Request& request, Json& earlier) {
   if (earlier.value("version", "") != version()) return;
@@ -278,6 +264,19 @@ files::Places places_in(const Json& description) {
   return {description.at("input"), description.at("output"), description.at("bindings")};
 }
 
+std::string moved_along(const fs::path& job_directory, const Json& description,
+                        const std::string& old_path) {
+  fs::path from = description.value("job", ""), to = job_directory;
+  if (from == to) return old_path;
+  while (from.has_filename() && from.filename() == to.filename()) {
+    from = from.parent_path();
+    to = to.parent_path();
+  }
+  const std::string start = from / "";
+  if (!(old_path + "/").starts_with(start)) return old_path;
+  return old_path.size() > start.size() ? to / old_path.substr(start.size()) : to;
+}
+
 std::string as_moved_to(const fs::path& job_directory, const Json& description,
                         const std::string& old_path) {
   const std::string moved = moved_along(job_directory, description, old_path);
@@ -316,7 +315,7 @@ std::string name_of_build_hold(const Request& request) {
   if (folder.read("job.id").value_or("").empty())
     folder.replace("job.id", unique_suffix(), Durability::cached);
   const std::optional<struct stat> status = status_if_present(folder.path());
-  return hexadecimal(hash_text(folder.read("job.id").value_or(""), status ? status->st_ino : 0));
+  return fmt::format("{}.{}", folder.read("job.id").value_or(""), status ? status->st_ino : 0);
 }
 
 bool is_same_computation(const Request& request, const Json& earlier) {

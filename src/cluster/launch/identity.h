@@ -44,6 +44,9 @@ Json as_moved_to(const std::filesystem::path& job_directory, Json description);
 /// The same for one path of the job with that description.
 std::string as_moved_to(const std::filesystem::path& job_directory, const Json& description,
                         const std::string& old_path);
+/// Where the path is if it has moved with the job's directory.
+std::string moved_along(const std::filesystem::path& job_directory, const Json& description,
+                        const std::string& old_path);
 
 /// What a command does with the job that it finds.
 enum class Approach { attach, resume, rerun };

@@ -69,8 +69,11 @@ std::string remote_script(const Request& request, const Words& options) {
                             for_shell(folder.read(name).value_or("")), part, for_shell(name));
     }
   }
-  return script + fmt::format("fi\n{} node --join \"$job\" {} < /dev/null\n",
-                              for_shell(command_of_this_build()), shell_line(options));
+  return script +
+         fmt::format(
+             "fi\ntessel={} kept={}\n[ -x \"$tessel\" ] || [ ! -O \"$kept\" ] || tessel=$kept\n"
+             "\"$tessel\" node --join \"$job\" {} < /dev/null\n",
+             for_shell(command_of_this_build()), kept_command_in_shell(), shell_line(options));
 }
 
 NodeCommand ssh_command(const Request& request, std::size_t index) {

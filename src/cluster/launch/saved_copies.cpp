@@ -303,7 +303,7 @@ SavedCopies read_last_save(const Ledger& ledger, const CopySearch& search) {
   const node::JobDirectory directory(ledger.folder());
   const protocol::Witness witnessed = directory.book().state().last_save();
   std::optional<Poll> nodes;  // Only asking them needs the job's key.
-  if (!directory.addresses(1).empty()) nodes.emplace(directory);
+  if (search.asks_nodes && !directory.addresses(1).empty()) nodes.emplace(directory);
   Failures failures;
   std::int64_t wanted = 0, seen_in_vain = -1;
   for (int tries = 0; tries < kLeastTries || net::Clock::now() < deadline; ++tries) {

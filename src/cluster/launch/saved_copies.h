@@ -13,6 +13,7 @@ struct CopySearch {
   std::vector<std::filesystem::path> archives;
   bool accepts_older = false;               // Than the job is known to have saved.
   std::optional<std::uint64_t> most_bytes;  // A larger checkpoint is refused.
+  bool asks_nodes = true;
 };
 
 /// In this process's memory.

@@ -65,7 +65,9 @@ Fact make_fact(Run run, Statement what) {
   for_each_number(what, [&](auto number) {
     name += fmt::format("{}{}", name.ends_with('.') ? "" : "_", number);
   });
-  name += fmt::format("+{:08x}", std::uint32_t(hash_text(name)));
+  // A stop may be for a keeper of format 1, whose names have no checksums.
+  if (!std::holds_alternative<StopAsked>(what))
+    name += fmt::format("+{:08x}", std::uint32_t(hash_text(name)));
   return {std::move(name), run, what};
 }
 

@@ -2,7 +2,7 @@
 // never changed. All that `fold` needs is in the file's name:
 //
 //   RUN.KIND.N_N_N+SUM   the numbers are those of the kind's TESSEL_FIELDS, in decimal
-//   3.stop.+SUM          `tessel stop` was given for run 3
+//   3.stop.              `tessel stop` was given for run 3
 //   3.published.4+SUM    the outputs that the fourth keeper saw finished are in place
 //
 // SUM is eight hexadecimal digits of the checksum of all before it. Format 1 had no checksums.

@@ -78,9 +78,13 @@ JobDirectory::JobDirectory(JobFolder folder, int least_restarts)
       borrowed_keys_(keys_if_borrowed(*folder_)),
       restarts_(std::max(restarts_in(*folder_), least_restarts)),
       keys_name_(name_of(credentials_.authority)),
-      job_name_(restarts_ ? name_of(keys_name_ + std::to_string(restarts_)) : keys_name_),
+      job_name_(name_after(restarts_)),
       book_(book_in(folder_, std::stoull(job_name_, nullptr, 16))),
       found_(book_.state()) {}
+
+std::string JobDirectory::name_after(int restarts) const {
+  return restarts > 0 ? name_of(keys_name_ + std::to_string(restarts)) : keys_name_;
+}
 
 std::string JobDirectory::job_secret() const {
   return hmac_text(credentials_.key, "files of " + job_name_);

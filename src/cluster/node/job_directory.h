@@ -60,6 +60,7 @@ class JobDirectory {
   void set_restarts(int count) const;
   /// Differs whenever either of those does.
   const std::string& job_name() const { return job_name_; }
+  std::string name_after(int restarts) const;
   /// Likewise, but other users cannot learn it.
   std::string job_secret() const;
 

@@ -55,8 +55,11 @@ FoundStore examine(const OwnFolder& store) {
 
 std::optional<FoundStore> visit(const fs::path& path) try {
   const std::optional<OwnFolder> store = OwnFolder::find(path);
-  if (!store || !(store->has(kDirectoryNote) || store->has("pledge.0") || store->has("pledge.1")))
-    return std::nullopt;
+  const auto is_a_nodes = [](const std::string& name) {
+    return name == kDirectoryNote || name == kFinishedNote || name.starts_with("pledge.") ||
+           name.ends_with(".copy");
+  };
+  if (!store || std::ranges::none_of(store->names(), is_a_nodes)) return std::nullopt;
   return examine(*store);
 } catch (const Untrusted&) {
   return std::nullopt;  // It is another user's.
@@ -97,6 +100,26 @@ void note_unfinished(const OwnFolder& store) {
   if (!store.has(kFinishedNote)) return;
   store.remove(kFinishedNote);
   store.sync();
+}
+
+std::optional<OwnFolder> occupy_again(const OwnFolder& store, const fs::path& directory) try {
+  std::optional<OwnFolder> fresh;
+  if (!status_if_present(store.path())) return fresh;
+  if (!store.is_at_its_path()) fresh = checkpoint::Store::occupy(store.path());
+  if (!directory.empty()) note_job_directory(fresh ? *fresh : store, directory);
+  return fresh;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+void remove_earlier_stores(const OwnFolder& store, const JobDirectory& job) try {
+  const fs::path scratch = fs::path(store.path()).parent_path();
+  for (int restarts = 0; restarts < job.restarts(); ++restarts) {
+    const auto found = visit(checkpoint::Store::directory_of(scratch, job.name_after(restarts)));
+    if (found && found->job != Job::running) remove_store(*found);
+  }
+} catch (const std::runtime_error&) {
+  // They are left for `clean`.
 }
 
 bool remove_store(const FoundStore& store) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/own_folder.h"
+#include "cluster/node/job_directory.h"
 
 namespace tessel::node {
 
@@ -23,6 +24,13 @@ void note_job_directory(const OwnFolder& store, const std::filesystem::path& dir
 void note_finished(const OwnFolder& store);
 /// Comes before a node uses a store, since a finished job may be run again. Throws a WorldError.
 void note_unfinished(const OwnFolder& store);
+
+/// If a cleaner has taken the store's note, leaves it again. If it took the folder, returns the
+/// lock of the new one, once there is one. `directory` is empty if this machine does not see it.
+std::optional<OwnFolder> occupy_again(const OwnFolder& store,
+                                      const std::filesystem::path& directory);
+/// Removes the stores beside this one that its job had before it was run from the start again.
+void remove_earlier_stores(const OwnFolder& store, const JobDirectory& job);
 
 struct FoundStore {
   enum class Job {

@@ -147,6 +147,7 @@ class Node {
     for (const OwnFolder& store : locks_) {
       if (sees_job_) require_no_original(*directory_.folder(), store.read("job").value_or(""));
       note_unfinished(store);
+      remove_earlier_stores(store, directory_);
       if (sees_job_) note_job_directory(store, options.job_directory);
     }
   }
@@ -294,10 +295,23 @@ class Node {
       return nullptr;
     });
     measure_room();
+    hold_stores();
     heed_directory([this] {
       reading_mark_ = false;
       if (!status_) disk_.mend();
     });
+  }
+
+  void hold_stores() {
+    for (OwnFolder& lock : locks_)
+      mark_reader_.run([this, &lock]() -> net::Callback {
+        if (directory_.is_lost()) return nullptr;
+        auto fresh = occupy_again(lock, sees_job_ ? options_.job_directory : "");
+        if (!fresh) return nullptr;
+        return [&lock, held = std::make_shared<OwnFolder>(std::move(*fresh))] {
+          lock = std::move(*held);
+        };
+      });
   }
 
   void measure_room() {

@@ -1,8 +1,10 @@
 #include "cluster/node/original.h"
 
 #include <fmt/format.h>
+#include <algorithm>
 
 #include "base/files/replacing.h"
+#include "base/kept_build.h"
 #include "cluster/net/keys.h"
 
 namespace tessel::node {
@@ -21,21 +23,30 @@ bool is_one_directory(const OwnFolder& own, const std::filesystem::path& other) 
 
 }  // namespace
 
-void require_no_original(const OwnFolder& job, const std::filesystem::path& original) {
+bool is_copy_of(const OwnFolder& job, const std::filesystem::path& original) {
   const auto certificate_in = [](const std::filesystem::path& directory) {
     const std::string path = directory / "keys" / net::kCertificateFile;
     return status_if_present(path) ? read_if_present(path) : std::nullopt;
   };
-  if (original.empty() || original == job.path()) return;
+  if (original.empty() || original == job.path()) return false;
   const std::optional<std::string> certificate = certificate_in(original);
-  if (!certificate || certificate != certificate_in(job.path()) ||
-      !status_if_present(original / "job.json") || is_one_directory(job, original))
-    return;
+  return certificate && certificate == certificate_in(job.path()) &&
+         status_if_present(original / "job.json") && !is_one_directory(job, original);
+}
+
+void require_no_original(const OwnFolder& job, const std::filesystem::path& last_place) {
+  const std::string id = job.read("job.id").value_or("");
+  std::vector<std::string> places =
+      id.empty() ? std::vector<std::string>() : held_directories(id + ".");
+  places.insert(places.begin(), last_place);
+  const auto original = std::ranges::find_if(
+      places, [&](const std::string& place) { return is_copy_of(job, place); });
+  if (original == places.end()) return;
   throw WorldError(fmt::format(
       "{0} is a copy of the job in {1}, and the two would overwrite each other's checkpoints. Run "
       "that one, or remove it if the copy is to take its place. "
       "For a second job, start afresh with another --job, perhaps from `tessel export {1}`",
-      job.path(), original.string()));
+      job.path(), *original));
 }
 
 }  // namespace tessel::node

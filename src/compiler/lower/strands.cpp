@@ -278,8 +278,14 @@ std::optional<Strand> spreadable_result(tree::Program& program, tree::ReductionI
   const std::vector<Strand> strands = strands_of(program, reduction);
   if (strands.empty()) return std::nullopt;
   const Strand& strand = strands[result->value->id];
-  const bool suits =
-      strand.starts_alike && !strand.shape.empty() && std::ssize(strand.shape) <= kernel::kMaxRank;
+  // The other fields are not combined, so their assertions would not be made.
+  bool others_assert = false;
+  for (const Strand& other : strands)
+    for_each_statement(program.reductions[other.part].combine, [&](const tree::Stmt& stmt) {
+      others_assert |= &other != &strand && as<tree::Fail>(stmt) != nullptr;
+    });
+  const bool suits = !others_assert && strand.starts_alike && !strand.shape.empty() &&
+                     std::ssize(strand.shape) <= kernel::kMaxRank;
   return suits ? std::optional(strand) : std::nullopt;
 }
 

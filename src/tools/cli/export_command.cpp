@@ -10,6 +10,7 @@
 #include "cluster/launch/local_run.h"
 #include "cluster/launch/saved_copies.h"
 #include "cluster/life/changes.h"
+#include "cluster/node/original.h"
 #include "cluster/node/output_places.h"
 #include "comm/collectives/tiles.h"
 #include "compiler/plan/variable_table.h"
@@ -93,8 +94,9 @@ std::set<fs::path> folders_named(const launch::Ledger& ledger, const Json& store
 void require_own_directory(const launch::Ledger& ledger, const Json& stored, const Json& job,
                            const fs::path& output) {
   std::set<fs::path> taken = folders_named(ledger, stored, job);
-  for (const fs::path& folder : folders_used(ledger))
-    taken.insert({folder, fs::path(launch::as_moved_to(ledger.directory(), stored, folder))});
+  for (const fs::path& folder : folders_used(ledger)) taken.insert(folder);
+  for (const fs::path& folder : std::set(taken))
+    taken.insert(launch::moved_along(ledger.directory(), stored, folder));
   std::error_code ignored;
   const fs::path resolved = fs::weakly_canonical(output, ignored);
   for (const fs::path& folder : taken)
@@ -129,22 +131,29 @@ compiler::Exporter outline_of(const launch::Ledger& ledger, const Json& job) {
   return {.executable = {plan::encode(outline->plan)}, .epilogues = std::move(outline->epilogues)};
 }
 
-launch::CopySearch search_for(const ExportOptions& options, const Json& job) {
+launch::CopySearch search_for(const ExportOptions& options, const launch::Ledger& ledger,
+                              const Json& job) {
   launch::CopySearch search{
       .tiles = job.at("tiles"),
       .scratch = {fs::path(options.directory) / "scratch", default_scratch_path()},
       .accepts_older = options.accept_older};
   if (options.is_for_report) search.most_bytes = 1'000'000'000;
-  const auto moved = [&](const std::string& path) {
-    return path.empty() ? path : launch::as_moved_to(full_path(options.directory), job, path);
+  // A backup's machines and old places have the original's later saves.
+  const bool is_backup = node::is_copy_of(*ledger.folder(), job.value("job", ""));
+  search.asks_nodes = !is_backup;
+  const auto add = [&](std::vector<fs::path>& places, const std::string& path) {
+    if (path.empty()) return;
+    const std::string moved = launch::moved_along(ledger.directory(), job, path);
+    if (moved != path) places.emplace_back(full_path(moved));
+    if (!is_backup) places.emplace_back(full_path(path));
   };
   for (const std::string& path : options.scratch) search.scratch.emplace_back(full_path(path));
   for (const std::string& path : job.at("scratch").get<std::vector<std::string>>())
-    search.scratch.emplace_back(full_path(moved(path)));
+    add(search.scratch, path);
   for (fs::path& path : search.scratch)
     if (path.filename().string().find("%n") != std::string::npos) path = path.parent_path();
-  for (const std::string& archive : {options.archive, moved(job.value("archive", ""))})
-    if (!archive.empty()) search.archives.emplace_back(full_path(archive));
+  if (!options.archive.empty()) search.archives.emplace_back(full_path(options.archive));
+  add(search.archives, job.value("archive", ""));
   return search;
 }
 
@@ -168,7 +177,7 @@ launch::Outcome export_variables(const ExportOptions& options) {
   }
 
   allow_many_descriptors();
-  const launch::CopySearch search = search_for(options, stored);
+  const launch::CopySearch search = search_for(options, ledger, stored);
   const launch::SavedCopies saved = launch::read_last_save(ledger, search);
   const bool is_own = stored.at("version") == version();
   compiler::Exporter exporter = is_own

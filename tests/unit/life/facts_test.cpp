@@ -29,7 +29,7 @@ TEST(Facts, AVoteIsReadBackFromItsNameWithOrWithoutACeiling) {
 }
 
 TEST(Facts, NamesAreAsTheManualHasThem) {
-  EXPECT_EQ(make_fact(3, StopAsked{}).name, "3.stop.+1868ed5d");
+  EXPECT_EQ(make_fact(3, StopAsked{}).name, "3.stop.");
   EXPECT_EQ(make_fact(3, Ended{4, protocol::JobState::stopped, 120, -1}).name,
             "3.ended.4_7_120_-1+26d33076");
 }
