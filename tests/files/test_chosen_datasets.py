@@ -76,7 +76,6 @@ def test_a_damaged_name_is_told_from_an_array_that_was_appended_again(tmp_path):
     assert "damaged" in refusal(f"{path}:v0", [1])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/reading_all_members_of_an_npz_is_quadratic.md")
 def test_reading_every_array_of_an_archive_reads_it_about_once(tessel):
     def bytes_read(count):
         np.savez(tessel.directory / "all.npz", **{f"s{k}": [1.0] for k in range(count)})

@@ -237,13 +237,16 @@ std::string sparse_format(const Members& archive) {
 
 /// The array that the location means, or "" for a sparse matrix.
 std::string choose_array(const ZipArchive& archive, const Location& location) {
+  if (location.dataset.empty() && archive.has("format.npy") && archive.has("shape.npy") &&
+      archive.has("data.npy"))
+    return "";
+  if (!location.meant_dataset().empty() && archive.has(location.meant_dataset() + ".npy"))
+    return location.meant_dataset();
   std::vector<std::string> names;
   // One whose name is damaged counts too, so that another does not pass for the only array.
   for (const std::string& member : archive.members())
     if (!member.ends_with('/'))
       names.push_back(member.ends_with(".npy") ? member.substr(0, member.size() - 4) : member);
-  const auto has = [&](const std::string& name) { return std::ranges::count(names, name) > 0; };
-  if (location.dataset.empty() && has("format") && has("shape") && has("data")) return "";
   return choose_dataset(location, names);
 }
 
@@ -270,17 +273,17 @@ std::unique_ptr<Source> open_scipy_matrix(const Members& archive) {
 }
 
 std::unique_ptr<Source> open_npz(InputFile file, const Location& location) {
-  const ZipArchive archive(std::move(file));
+  const ZipArchive archive(std::move(file), location.meant_dataset() + ".npy");
   std::vector<std::string> used;
   return open_array(archive, choose_array(archive, location), used);
 }
 
 std::string array_in_npz(InputFile file, const Location& location) {
-  return choose_array(ZipArchive(std::move(file)), location);
+  return choose_array(ZipArchive(std::move(file), location.meant_dataset() + ".npy"), location);
 }
 
 std::uint64_t hash_npz_array(InputFile file, const std::string& array, Share share) {
-  const ZipArchive archive(std::move(file));
+  const ZipArchive archive(std::move(file), array + ".npy");
   std::vector<std::string> used;
   open_array(archive, array, used);
   return archive.hash_share(used, share);

@@ -103,37 +103,32 @@ bool add_member(zip* archive, const ZipMember& member, const std::string& stretc
 
 }  // namespace
 
-ZipArchive::ZipArchive(InputFile file) {
+ZipArchive::ZipArchive(InputFile file, const std::string& wanted) {
   const std::string path = file.name();
   const std::int64_t bytes = file.size();
   int code = 0;
-  errno = 0;
-  zip* opened = open_zip(std::move(file), code);
-  if (!opened && is_trouble(errno)) throw_errno("cannot read " + path);
-  if (!opened)
+  zip_ = open_zip(std::move(file), wanted, code);
+  if (!zip_ && is_trouble(errno)) throw_errno("cannot read " + path);
+  if (!zip_)
     throw Malformed(
         fmt::format("expected a whole .npz archive, but found {} bytes that are truncated or "
                     "something else ({})",
                     bytes, zip_message(code)));
-  zip_.reset(opened, zip_discard);
-  // Of two members with one name Python takes the later, and libzip the earlier.
-  for (zip_int64_t i = 0; i < zip_get_num_entries(opened, 0); ++i)
-    if (const char* name = zip_get_name(opened, i, 0)) indices_[name] = i;
 }
 
 std::vector<std::string> ZipArchive::members() const {
   std::vector<std::string> names;
-  for (const auto& [name, index] : indices_) names.push_back(name);
+  for (const auto& [name, index] : zip_->indices) names.push_back(name);
   return names;
 }
 
 std::unique_ptr<ByteSource> ZipArchive::open(const std::string& member) const {
   zip_stat_t status;
-  const auto found = indices_.find(member);
-  if (found == indices_.end() || zip_stat_index(zip_.get(), found->second, 0, &status) != 0)
+  const auto found = zip_->indices.find(member);
+  if (found == zip_->indices.end() || zip_stat_index(zip_->archive, found->second, 0, &status) != 0)
     throw Malformed(fmt::format("expected a member {}, but found none", member));
   if (status.size >> 62) throw Malformed(fmt::format("the size of {} is damaged", member));
-  return std::make_unique<MemberBytes>(zip_, status);
+  return std::make_unique<MemberBytes>(std::shared_ptr<zip>(zip_, zip_->archive), status);
 }
 
 /// A CRC is linear: that of a whole is the exclusive or of its parts', each followed by zeros.

@@ -4,19 +4,18 @@
 #include <string>
 #include <vector>
 
-#include <map>
-
 #include "base/files/source.h"
-
-struct zip;
+#include "base/files/zip_source.h"
 
 namespace tessel::files {
 
 class ZipArchive {
  public:
-  /// Throws Malformed if the file is not a whole archive.
-  explicit ZipArchive(InputFile file);
+  /// Throws Malformed if the file is not a whole archive. If it has the member `wanted`, nothing
+  /// else may be asked of it.
+  explicit ZipArchive(InputFile file, const std::string& wanted = "");
 
+  bool has(const std::string& member) const { return zip_->indices.contains(member); }
   std::vector<std::string> members() const;
 
   /// The member keeps the archive open. A compressed one's checksum is tested by whoever reads its
@@ -34,8 +33,7 @@ class ZipArchive {
  private:
   std::uint32_t checksum_share(const std::vector<std::string>& names, Share share) const;
 
-  std::shared_ptr<zip> zip_;
-  std::map<std::string, std::int64_t> indices_;
+  std::shared_ptr<const OpenZip> zip_;
 };
 
 /// A member to be written: `text`, or if that is empty, a stretch of some file.
