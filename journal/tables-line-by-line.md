@@ -39,7 +39,7 @@ These are read in the usual way, without a refusal, since the ordinary case look
 | The file | Is read as |
 |---|---|
 | An empty line in a table of one column | No row, as in pandas. `empty_rows=nan` makes it one |
-| 0 above one column of integers | A row, though it may be the name of a Series |
+| 0 above one column of integers, or below a comment | A row, though it may be the name of a Series |
 | A total whose label is in another language, in a column of names | A row |
 | A matrix with R's row numbers, written with `quote=FALSE` and no name above them | Its names are a title, and the numbers its first column |
 | A comment of as many words as there are columns, with the wanted name among them | The header, unless it reads as a sentence, another line has that name elsewhere, or it starts with a capital and a list of as many words follows |

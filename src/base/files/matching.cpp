@@ -26,7 +26,8 @@ Type item_of(const Source& source, Type type, Shape& inner) {
 }
 
 /// The ways in which a file's dimensions may stand for the array's, the plainest first.
-std::vector<Splits> allowed_splits(const Source& source, const Declared& array) {
+std::vector<Splits> allowed_splits(const Source& source, const Declared& array,
+                                   const Shape& inner) {
   const int rank = int(array.shape.size());
   if (is_sparse(source)) {
     std::vector<Splits> allowed{{array.row_rank(), rank - array.row_rank()}};
@@ -38,6 +39,8 @@ std::vector<Splits> allowed_splits(const Source& source, const Declared& array) 
   // One column or one row is as good as a vector.
   if (rank == 1 && source.shape.size() == 2 && std::ranges::count(source.shape, 1))
     allowed.push_back(source.shape[1] == 1 ? Splits{1, 0} : Splits{0, 1});
+  // And one element is as good as a vector of one.
+  if (rank == 1 && source.shape == inner) allowed.emplace_back();
   return allowed;
 }
 
@@ -75,8 +78,11 @@ Match match_source(const Source& source, const Declared& array) {
   Match match{.item = item_of(source, array.element, inner), .view = {array.shape}};
   match.view.shape.insert(match.view.shape.end(), inner.begin(), inner.end());
   std::vector<std::string> expected;
-  for (Splits splits : allowed_splits(source, array)) {
+  for (Splits splits : allowed_splits(source, array, inner)) {
+    const bool is_one_element = splits.empty() && !array.shape.empty();
+    if (is_one_element && array.shape[0] != 1) continue;
     splits.insert(splits.end(), inner.size(), 1);
+    if (is_one_element && !inner.empty()) splits[0] = 2;
     const Shape shape = joined(match.view.shape, splits);
     if (shape == source.shape) {
       match.transposed = is_sparse(source) && splits == Splits{0, 1};
@@ -93,9 +99,10 @@ std::int64_t measure_source(const Source& source, const Declared& array, int dim
   Shape inner;
   item_of(source, array.element, inner);
   std::vector<std::size_t> ranks;
-  for (const Splits& splits : allowed_splits(source, array)) {
+  for (const Splits& splits : allowed_splits(source, array, inner)) {
     ranks.push_back(splits.size() + inner.size());
     if (ranks.back() != source.shape.size()) continue;
+    if (splits.empty()) return 1;
     std::size_t file = 0;
     for (int covered = splits[0]; covered <= dimension;) covered += splits[++file];
     if (splits[file] == 1) return source.shape[file];

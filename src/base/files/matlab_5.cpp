@@ -10,6 +10,7 @@
 
 #include "base/files/matlab.h"
 #include "base/files/sandbox.h"
+#include "base/rounding.h"
 
 namespace tessel::files {
 namespace {
@@ -51,22 +52,78 @@ void expect_whole_stream(const FileDescriptor& file, std::int64_t at, std::int64
   Sandbox::note_progress();
 }
 
-/// matio makes zeros of what a file lacks, and stops short of a compressed variable's checksum.
-/// After its header, a file of version 5 has a type, a length and so many bytes for each variable.
-void expect_whole(const FileDescriptor& file, std::size_t variable) {
-  char order = 0;
-  file.read_at(126, std::as_writable_bytes(std::span(&order, 1)));
-  std::int64_t at = 128;
-  for (std::size_t i = 0; i <= variable; ++i) {
-    std::array<std::uint32_t, 2> tag{};
-    if (at + std::int64_t(sizeof tag) > file.size()) refuse_damage();
-    file.read_at(at, std::as_writable_bytes(std::span(tag)));
-    for (std::uint32_t& word : tag) word = order == 'M' ? __builtin_bswap32(word) : word;
-    at += std::int64_t(sizeof tag) + tag[1];
-    if (at > file.size()) refuse_damage();
-    if (i == variable && tag[0] == MAT_T_COMPRESSED) expect_whole_stream(file, at - tag[1], at);
+/// matio makes zeros of what a file lacks, reads as many numbers as a variable's shape says however
+/// many it has, and stops short of a compressed variable's checksum. So this goes through the
+/// file's elements first. Each is a type, a length and so many bytes, which in a variable are
+/// elements too.
+class Elements {
+ public:
+  explicit Elements(const FileDescriptor& file) : file_(file) {
+    file.read_at(126, std::as_writable_bytes(std::span(&order_, 1)));
   }
-}
+
+  void expect_whole(std::size_t variable, Need need) const {
+    Part part{.end = 128};
+    for (std::size_t i = 0; i <= variable; ++i) part = part_at(part.end, file_.size());
+    if (part.type == MAT_T_MATRIX) expect_sound(part);
+    if (part.type == MAT_T_COMPRESSED && need == Need::values)
+      expect_whole_stream(file_, part.begin, part.end);
+  }
+
+ private:
+  struct Part {
+    std::uint32_t type = 0;
+    std::int64_t begin = 0, end = 0, next = 0;
+  };
+
+  std::uint32_t word_at(std::int64_t at) const {
+    std::uint32_t word = 0;
+    file_.read_at(at, std::as_writable_bytes(std::span(&word, 1)));
+    return order_ == 'M' ? __builtin_bswap32(word) : word;
+  }
+
+  /// Up to four bytes may share eight with their type and length.
+  Part part_at(std::int64_t at, std::int64_t limit) const {
+    if (at + 8 > limit) refuse_damage();
+    const std::uint32_t first = word_at(at), few = first >> 16;
+    if (few > 4) refuse_damage();
+    if (few > 0) return {first & 0xffff, at + 4, at + 4 + few, at + 8};
+    const std::int64_t bytes = word_at(at + 4);
+    if (at + 8 + bytes > limit) refuse_damage();
+    return {first, at + 8, at + 8 + bytes, at + 8 + std::int64_t(round_up(bytes, 8))};
+  }
+
+  void expect_sound(const Part& variable) const {
+    TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_SizeOf);
+    if (variable.begin == variable.end) return;
+    const auto after = [&](const Part& part) { return part_at(part.next, variable.end); };
+    const Part flags = part_at(variable.begin, variable.end), extents = after(flags);
+    const std::uint32_t kind = word_at(flags.begin) & 0xff;
+    const bool is_dense = kind >= MAT_C_DOUBLE && kind <= MAT_C_UINT64;
+    if (!is_dense && kind != MAT_C_SPARSE && kind != MAT_C_STRUCT) return;
+    Shape shape;
+    for (std::int64_t at = extents.begin; at + 4 <= extents.end; at += 4)
+      shape.push_back(word_at(at));
+    int lists = 0;
+    for (Part part = after(extents); part.next < variable.end; ++lists) {
+      part = after(part);
+      if (kind == MAT_C_STRUCT) {
+        if (part.type == MAT_T_MATRIX) expect_sound(part);
+        continue;
+      }
+      const auto bytes =
+          std::int64_t(part.type <= MAT_T_UINT64 ? Mat_SizeOf(matio_types(part.type)) : 0);
+      if (bytes == 0 || (is_dense && volume(Shape{volume(shape), bytes}) != part.end - part.begin))
+        refuse_damage();
+    }
+    const int parts = (word_at(flags.begin) & MAT_F_COMPLEX) != 0 ? 2 : 1;
+    if (kind != MAT_C_STRUCT && lists != (is_dense ? 0 : 2) + parts && volume(shape) > 0)
+      refuse_damage();
+  }
+
+  const FileDescriptor& file_;
+  char order_ = 0;
+};
 
 Number number_of(const matvar_t& variable) {
   constexpr std::pair<matio_types, Number> kNumbers[] = {
@@ -172,18 +229,23 @@ std::vector<Decoded> decode_matlab(const FileDescriptor& file, const Location& l
   std::set<std::string> seen;
   std::ranges::copy_if(names, std::back_inserter(distinct),
                        [&](const std::string& each) { return seen.insert(each).second; });
-  std::string name = choose_dataset(outermost, distinct);
-  // matio then also looks for the values in the wrong place, and gives zeros.
-  if (name.empty())
+  // matio then also looks for the values in the wrong place, and gives zeros. MATLAB itself leaves
+  // only a last variable without a name, which holds what its objects need.
+  const auto is_garbled = [](const std::string& each) {
+    return static_cast<unsigned char>(each[0]) < ' ';
+  };
+  if (!names.empty() && is_garbled(names[0]) &&
+      (outermost.meant_dataset().empty() || !seen.contains(outermost.meant_dataset())))
     throw Malformed(
         "matio cannot read its variable's name. Load it in MATLAB or SciPy, and save it again");
+  std::string name = choose_dataset(outermost, distinct);
   const std::size_t place = names.rend() - std::find(names.rbegin(), names.rend(), name) - 1;
   const bool is_version_5 = Mat_GetVersion(opened) == MAT_FT_MAT5;
+  if (is_version_5) Elements(file).expect_whole(place, need);
   // In version 4 a sparse matrix's header has the shape of its list of entries.
   if (need == Need::shape && is_version_5 && steps.eof())
     if (auto outline = outline_of(*headers.at(place), file.size()); !outline.empty())
       return outline;
-  if (is_version_5) expect_whole(file, place);
   if (!is_version_5 && steps.eof())
     if (auto matrix = decode_matlab_4_matrix(file, place); !matrix.empty()) return matrix;
   Mat_Rewind(opened);

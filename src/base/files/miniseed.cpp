@@ -5,9 +5,11 @@
 #include <libmseed.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <chrono>
 #include <cmath>
+#include <set>
 #include <sstream>
 
 #include "base/scanner.h"
@@ -75,6 +77,7 @@ struct Options {
     while (std::ranges::count(pattern, '.') < std::ranges::count(name, '.'))
       pattern.insert(0, "*.");
     for (std::string* text : {&pattern, &name}) {
+      std::erase(*text, ' ');
       std::ranges::replace(*text, '/', '_');
       std::ranges::replace(*text, '.', '/');
     }
@@ -137,6 +140,25 @@ std::size_t volume_record_bytes(std::string_view head) {
   return 0;
 }
 
+/// libmseed would take the samples that a record lacks from whatever follows it.
+bool has_room_for_its_samples(const MSRecord& record) {
+  constexpr std::array<std::pair<int, int>, 11> kBytes{{{DE_ASCII, 1},
+                                                        {DE_INT16, 2},
+                                                        {DE_INT32, 4},
+                                                        {DE_FLOAT32, 4},
+                                                        {DE_FLOAT64, 8},
+                                                        {DE_GEOSCOPE24, 3},
+                                                        {DE_GEOSCOPE163, 2},
+                                                        {DE_GEOSCOPE164, 2},
+                                                        {DE_CDSN, 2},
+                                                        {DE_SRO, 2},
+                                                        {DE_DWWSSN, 2}}};
+  return record.samplecnt == 0 || std::ranges::none_of(kBytes, [&](const auto& encoding) {
+           return encoding.first == record.encoding &&
+                  record.fsdh->data_offset + record.samplecnt * encoding.second > record.reclen;
+         });
+}
+
 Channels read_channels(const FileDescriptor& file, const Options& options, Need need) {
   TESSEL_LOAD(TESSEL_MSEED_SONAME, ms_loginit);
   TESSEL_LOAD(TESSEL_MSEED_SONAME, ms_detect);
@@ -150,6 +172,7 @@ Channels read_channels(const FileDescriptor& file, const Options& options, Need 
 
   Channels channels;
   std::string other;
+  std::set<std::string> logs;  // Channels of text, or without a rate.
   MSRecord* record = nullptr;
   const std::size_t control_bytes = volume_record_bytes(bytes);
   for (std::size_t at = 0, length = 0; at < bytes.size(); at += length) {
@@ -165,17 +188,22 @@ Channels read_channels(const FileDescriptor& file, const Options& options, Need 
     const bool is_like_the_last =
         record && !record->Blkt1000 ? record->reclen == rest : std::has_single_bit(unsigned(rest));
     const int known = is_like_the_last && ms_detect(&bytes[at], rest) == 0 ? rest : 0;
-    if (rest < 64 ||
-        msr_parse(&bytes[at], rest, &record, known, /*dataflag=*/flag(need == Need::values), 0) !=
-            0 ||
-        complaints().find("integrity") != std::string::npos ||
-        (need == Need::values && record->numsamples != record->samplecnt))
+    const auto parse = [&](bool with_samples) {
+      return msr_parse(&bytes[at], rest, &record, known, flag(with_samples), 0) == 0;
+    };
+    if (rest < 64 || !parse(false) || !has_room_for_its_samples(*record) ||
+        (need == Need::values && (!parse(true) || record->numsamples != record->samplecnt)) ||
+        complaints().find("integrity") != std::string::npos)
       throw Malformed(fmt::format(
           "it is truncated or damaged: expected a sound miniSEED record at byte {}", at));
     length = record->reclen;
-    if (record->samplecnt == 0 || record->encoding == DE_ASCII || !(record->samprate > 0)) continue;
+    if (record->samplecnt == 0) continue;
     const std::string name = fmt::format("{}.{}.{}.{}", record->network, record->station,
                                          record->location, record->channel);
+    if (record->encoding == DE_ASCII || !(record->samprate > 0)) {
+      logs.insert(name);
+      continue;
+    }
     if (!options.wants(name)) {
       other = name;
       continue;
@@ -185,6 +213,12 @@ Channels read_channels(const FileDescriptor& file, const Options& options, Need 
                               : record->sampletype == 'f' ? samples_as<float>(*record)
                                                           : samples_as<double>(*record)});
   }
+  for (const std::string& name : logs)
+    if (channels.contains(name) && !options.fill)
+      throw Malformed(
+          fmt::format("{} has a record of text, or without a sampling rate, which may be damaged. "
+                      "To pass over it, say what to put in gaps, as in FILE:fill=nan",
+                      name));
   if (channels.empty() && other.empty()) throw Malformed("expected samples, but found none");
   if (channels.empty())
     throw Malformed(
@@ -274,6 +308,7 @@ Grid choose_stretch(Channels& channels, const Options& options) {
 Grid place_records(Channels& channels, const Options& options) {
   Grid grid = choose_stretch(channels, options);
   const bool is_timed = options.from || options.seconds || options.fill || channels.size() > 1;
+  const Record* placed = nullptr;  // The last, in any channel, that was placed by its own time.
   for (auto& [name, records] : channels) {
     double first_error = 0;  // Of the last record that was placed by its own time.
     for (const Record* last = nullptr; Record & record : records) {
@@ -292,7 +327,12 @@ Grid place_records(Channels& channels, const Options& options) {
       record.has_drifted =
           touches && is_timed && std::abs(error) > 0.5 && std::abs(error - first_error) > 0.5;
       if (!touches || record.has_drifted) {
-        record.position = rounded(since(grid.start));
+        // Halfway between two places, simultaneous samples must all go the same way.
+        constexpr double kHalfway = 0.51;
+        if (placed != nullptr) record.position = placed->position + rounded(since(placed->start));
+        if (placed == nullptr || std::abs(double(record.position) - since(grid.start)) > kHalfway)
+          record.position = rounded(since(grid.start));
+        placed = &record;
         first_error = double(record.position) - since(grid.start);
       }
       grid.count = std::max(grid.count, record.position + record.count);

@@ -104,9 +104,11 @@ std::size_t account_for_titles(TopLines& top, std::size_t numbers, TableLayout& 
   return first_row;
 }
 
-/// pandas writes one header. Between spaces, a title's words could pass for names.
+/// pandas writes one header. Between spaces, a title's words could pass for names. And a
+/// seismogram, which often begins with 0, has only comments above it.
 bool is_below_names(TopLines& top, std::size_t index, const TableLayout& layout) {
   if (index == 0 || (layout.separator == ' ' && layout.width > 1)) return false;
+  if (layout.width == 1 && is_comment(top.at(index - 1)->text)) return true;
   const std::string_view above = uncommented(top.at(index - 1)->text);
   const Cells names = names_in(above, layout.separator);
   return names.size() == layout.width && std::ranges::all_of(names, is_word) &&

@@ -51,8 +51,7 @@ void Totals::see_row(std::string_view row, const Cells& cells, const Cells& firs
     const Summary summary = summary_in(cells[i]);
     if (summary == Summary::none) continue;
     const std::string_view first = i < first_row.size() ? first_row[i] : "";
-    const bool is_remark = std::ranges::count(cells[i], ' ') > 1 &&
-                           std::ranges::any_of(std::span(cells).first(i), is_number) &&
+    const bool is_remark = std::ranges::count(cells[i], ' ') > 1 && !is_leading &&
                            std::ranges::none_of(std::span(cells).subspan(i), is_number);
     const bool is_usual =
         summary == Summary::statistic && ((summary_in(first) != Summary::none && !is_code(first)) ||

@@ -1,0 +1,29 @@
+"""matio and libmseed believe a header, and take what the file lacks from whatever follows."""
+import numpy as np
+import pytest
+import scipy.io
+import scipy.sparse
+from copying import read, refusal
+from test_miniseed_times import record, saved
+
+VALUES = np.arange(1.0, 13).reshape(3, 4)
+
+
+@pytest.mark.parametrize("name, values, at, byte", [
+    pytest.param("x", VALUES, 160, 2, id="fewer rows"), pytest.param("x", VALUES, 164, 5, id="more columns"),
+    pytest.param("x", VALUES, 176, 1, id="narrower numbers"), pytest.param("x", VALUES * 1j, 280, 8, id="no such numbers"),
+    pytest.param("x", VALUES * 1j, 145, 0, id="no longer complex"), pytest.param("x", scipy.sparse.csc_matrix(VALUES), 144, 7, id="no longer sparse"),
+    pytest.param("x.a", {"a": VALUES}, 224, 2, id="a field's rows")])
+def test_a_matlab_variable_has_the_numbers_that_its_header_says(tmp_path, name, values, at, byte):
+    path = tmp_path / "a.mat"
+    scipy.io.savemat(path, {"x": values, "y": VALUES})
+    assert abs(read(f"{path}:{name}", [None, None], "c128")).tolist() == VALUES.tolist()
+    whole = path.read_bytes()
+    path.write_bytes(whole[:at] + bytes([byte]) + whole[at + 1:])
+    assert "damaged" in refusal(f"{path}:{name}", [None, None], "c128")
+
+
+@pytest.mark.parametrize("at, byte", [pytest.param(31, 120, id="more samples"), pytest.param(33, 0, id="no rate"), pytest.param(52, 0, id="text")])
+def test_a_miniseed_record_neither_gains_nor_loses_samples(tmp_path, at, byte):
+    last = record(1, 100)
+    assert "damaged" in refusal(saved(tmp_path, [record(0), last[:at] + bytes([byte]) + last[at + 1:], bytes(128)]), [None])
