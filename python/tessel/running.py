@@ -4,6 +4,7 @@ import errno
 import filecmp
 import json
 import os
+import re
 import shlex
 import shutil
 import stat
@@ -99,7 +100,7 @@ def _run(program, inputs, params, returned, *, processes, sparse, echo, workspac
         elif options.get("interpret"):  # That keeps no records.
             outputs, files = _load([path for path, stamp in _stamps(output).items() if earlier.get(path) != stamp], output)
         else:
-            outputs, files = _load(map(Path, json.loads((job / "summary.json").read_text())["outputs"]), output)
+            outputs, files = _load(_outputs_of(job), output)
         return Result(outputs, files, printed, messages, _finished(events) or (_finished(job / "events.jsonl") if job and not options.get("interpret") else {}))
 
 
@@ -189,8 +190,20 @@ def _program_path(program, folder):
     if isinstance(program, os.PathLike) or (program.endswith(".tsl") and len(program.splitlines()) == 1):
         return program
     with _new_file(folder / "program.tsl") as file:
-        file.write(program.encode())
+        file.write(_importing_from_here(program, folder).encode(errors="surrogateescape"))
     return folder / "program.tsl"
+
+
+def _importing_from_here(text: str, folder: Path) -> str:
+    """A program's text is saved in `folder`, but its imports start from the working directory. The way
+    from one to the other is relative, so that it stays the same if a job moves with its project."""
+    def lead_here(match: re.Match) -> str:
+        if not match["word"] or match["path"].startswith("/"):
+            return match[0]
+        way = os.path.relpath(Path.cwd(), folder.resolve()).translate(str.maketrans({"{": "{{", "}": "}}", '"': '\\"', "\\": "\\\\"}))
+        return f'{match["word"]}"{way}/{match["path"]}"'
+
+    return re.sub(r'(?P<word>\bimport[ \t]*)?"(?P<path>(?:[^"\\\n]|\\.)*)"', lead_here, text)
 
 
 def _flags(options):
@@ -243,6 +256,13 @@ def _stamps(folder):
     """Of the files under it, but for Tessel's own."""
     is_own = lambda path: any(part.startswith((".tessel-", "tessel-job-")) for part in path.relative_to(folder).parts)
     return {path: (path.stat().st_ino, path.stat().st_ctime_ns) for path in folder.rglob("*") if not is_own(path) and path.is_file()}
+
+
+def _outputs_of(job: Path) -> list:
+    """A job's summary has the paths by which it finished. It may since have moved, or be reached by another link."""
+    summary = json.loads((job / "summary.json").read_text())
+    then = Path(summary["job"]["output"]).parent
+    return [job / path.relative_to(then) if then in path.parents else path for path in map(Path, summary["outputs"])]
 
 
 def _load(paths, output, returned=None):

@@ -19,7 +19,7 @@ def as_array(value):
     if _is_frame(first):
         return np.array([as_array(item[list(first.columns)] if _is_frame(item) and _has_labels(first) else item) for item in value])
     if names := fields_of(first):
-        return as_records({name: as_array(_field(value, name, rank)) for name in names}, rank)
+        return as_records({name: _without_objects(as_array(_field(value, name, rank))) for name in names}, rank)
     value = _unmasked(value)
     array = np.asarray(value)
     if _is_list(value) and array.dtype.kind in "fc" and (is_large := np.abs(array) >= 2**53).any():
@@ -54,10 +54,17 @@ def _column(series: Any) -> np.ndarray:
     """pandas gives Python objects for text, and for numbers of the types that have a mask."""
     if hasattr(series.dtype, "numpy_dtype") and series.dtype.kind in "biuf":
         return _unmasked(np.ma.array(series.to_numpy(series.dtype.numpy_dtype, na_value=0), mask=series.isna()))
-    column = np.asarray(series)
+    return _without_objects(np.asarray(series))
+
+
+def _without_objects(column: np.ndarray) -> np.ndarray:
+    """A record's dates and other objects become text, which the program need not read. pandas's NA is a masked number."""
     if not column.dtype.hasobject:
         return column
-    return as_array(column.tolist()) if _are_numbers(column) else column.astype(str)
+    is_missing = np.array([type(item).__name__ == "NAType" for item in column.flat], bool).reshape(column.shape)
+    if not _are_numbers(column[~is_missing]):
+        return column.astype(str)
+    return _unmasked(np.ma.array(as_array(np.where(is_missing, False, column).tolist()), mask=is_missing))
 
 
 def _frame_as_array(frame: Any, by_name: bool) -> np.ndarray:
@@ -108,7 +115,9 @@ def _unmasked(value):
         raise TypeError(f"{value!r} is a record, but the first item is not")
     if _is_list(value):
         return value if _are_numbers(value) else [_unmasked(item) for item in value]
-    if hasattr(value, "__array__"):  # A NetCDF variable shows its mask only now.
+    if hasattr(getattr(value, "dtype", None), "numpy_dtype"):
+        return _column(value)
+    if hasattr(value, "__array__") and not isinstance(value, np.generic):  # A NetCDF variable shows its mask only now.
         value = np.asanyarray(value)
     if not isinstance(value, np.ma.MaskedArray):
         return value

@@ -151,8 +151,13 @@ Bytes parse_value(std::string_view name, const Type& type, std::string_view text
     text.copy(reinterpret_cast<char*>(value.data()), text.size());
     return value;
   }
-  Reader reader(text);
-  if (!reader.read(type, value.data()) || !reader.at_end())
+  const auto reads_as = [&](const Type& spelt) {
+    Reader reader(text);
+    std::ranges::fill(value, std::byte{});
+    return reader.read(spelt, value.data()) && reader.at_end();
+  };
+  // An `output` makes a value into an array of one, which may then be given to the next program.
+  if (!reads_as(type) && !reads_as(Type::small(type, 1)))
     throw UserError(fmt::format("the parameter `{}` is of type `{}`, but was set to `{}`; give {}",
                                 name, to_string(type), text, expectation(type)));
   if (SubnormalMode::current() == Subnormals::flushed) flush_subnormals(type, value.data());
