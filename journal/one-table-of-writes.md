@@ -10,7 +10,7 @@ The job, its members, `glob` and the interpreter each decided that in their own 
 2. The program's only dataset in that file, if any name will do and neither directory's file has another.
 3. The input.
 
-The job and the interpreter have one table each. A member asks its own first, and then the job. The table is rebuilt from the list of writes, so checkpoints are unchanged.
+The job and the interpreter have one table each. A member asks its own first, and then the job. The table also has [what each reading left out](what-a-write-keeps.md#what-was-read). A recovery rebuilds it from the lists of writes and readings.
 
 Patterns need folders and first writes rather than datasets and last ones. So `WrittenNames` stays a second index, keyed by the same `entry_of`.
 
@@ -19,6 +19,3 @@ Patterns need folders and first writes rather than datasets and last ones. So `W
 |---|---|
 | Read from a merged private copy | Needs no rule at all, but copies the file for each reading |
 | Send a member's writes to the job at once | One table in all, but what a member sees would depend on timing |
-
-## What remains
-The interpreter replaces inputs at once, so [a variable beside one that has grown](bugs/grown_netcdf_dimension_is_read_at_its_old_length.md) differs there.

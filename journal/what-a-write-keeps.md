@@ -16,6 +16,22 @@ None but the chosen ones was built, so there are no figures.
 | A table's other columns | Keep them row by row; or refuse | Refuse, since nothing says that the rows are still the same picks. Only if the job has read the file: a rerun with fewer fields must be able to replace its own old output |
 | Does an integer outside NetCDF's valid range mean "missing"? | Always; never; or by the old cell | By the old cell. "Always" hides new values, and "never" turns gaps into data |
 
+## What was read
+At first the job noted only what followed each path's colon. At a write, the guard opened the old file again and guessed, from the array that was being *written*, what had been read. It had a branch for each format.
+Checks of that fix found four losses and three false refusals, and each repair of one made another.
+
+| Option | |
+|---|---|
+| More cases | Tried twice, and undone once |
+| Keep what was not read, by merging the part into the old file | Not built. It needs the array's origin, since nothing else says where a written window belongs |
+| **The reader reports an `Intake`** | Chosen. It holds the dataset that was really found, the whole shape, the declared type and the names of all fields |
+
+The job, each member and the interpreter put intakes into their [table of writes](one-table-of-writes.md), and a checkpoint holds them. One function judges a write by them, and needs no file. Only a table's columns are still judged from its text, which is being copied anyway.
+
+A filter's rows count as read if one reading took them all, or if the counts of several filters add up to exactly the whole. Filters that overlap could add up by chance; the array must then also have as many rows as the table.
+
+`tests/files/test_random_updates.py` makes histories of readings and writes, and demands a refusal exactly where something would be lost. Eight of its nine cases fail on the first guard.
+
 ## Where it is checked
 `files/old_contents.h` is called before the work for paths that the top level spells out, by each draft, and by the publisher.
 

@@ -6,6 +6,8 @@
 
 **Cause.** Only the very file that was read is judged by its count of traces, and an output takes no `iline=`.
 
-**Not yet fixed.** Nothing was tried.
+**Fix.** An array fits a SEG-Y file if the reader's own code could read it from there, with the line numbers at the standard's bytes or at those of any of the program's readings. That also lets `[Shots, Grid]` be written back, which was refused.
 
-**Test.** An expected failure in `tests/files/test_partial_updates.py`.
+**Cost.** None.
+
+**Test.** `tests/files/test_partial_updates.py`.

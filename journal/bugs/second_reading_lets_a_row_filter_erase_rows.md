@@ -6,6 +6,8 @@
 
 **Cause.** Any one whole reading satisfied the guard. And no reading of a file that the job has written is noted.
 
-**Not yet fixed.** The first half is fixed, at no cost: a whole reading excuses fewer rows only if no reading was filtered. Nothing was tried for the second.
+**Fix.** The reader [reports what it left out](../what-a-write-keeps.md#what-was-read), of the job's own writes too. A write needs room for all the rows that any filter chose among.
 
-**Test.** An expected failure in `tests/files/test_partial_updates.py`.
+**Cost.** A job that has read a table both whole and through a filter cannot make it shorter in place.
+
+**Test.** `tests/files/test_partial_updates.py`, and the seeded `test_random_updates.py`.

@@ -1,15 +1,14 @@
-# A soft link did not keep the old dataset
+# A soft link did not keep the old dataset, as the manual said it would
 
-**Showed.** Writing `model` changed `start`, a soft link to it. The manual says that the old values stay under that name.
+**Found by.** A search of 074b70fd.
 
-**Cause.** Only the count of hard links was looked at.
+**Showed.** Writing `model` changed `start`, a soft link to it. The manual said that the old values stay under that name.
 
-**Fix.** Soft links to a dataset are made hard before it is replaced. A write now changes exactly one entry of one group, which also makes the rule for aliases simple.
+**Cause.** The manual's sentence was wrong. It described a write *to* the link's name, which does leave the target alone.
 
-**Cost.** Replacing a dataset visits every link of the file. A link such as `latest` no longer follows its dataset; a link to a group still does.
+**Fix.** The manual is corrected. A soft link is a name for a name, so it leads to the new values, as it does after h5py writes. The job reads it back so too, through chains of links and through one that dangled before the write.
+Our first fix followed the sentence, and made such links hard before the write. That silently cut a link such as `latest` from its dataset, which is itself a change that nobody asked for, and an existing test had to be reversed. It is undone, and that test is back.
 
-**A test said the opposite.** `test_a_dataset_is_read_back_by_any_of_its_names_and_the_others_as_they_were` expected the link to follow, as it does in h5py. Of that and the manual, we kept the one that loses no data.
+**Cost.** Reading a dataset from a file that the job has added to starts one more process. To keep old values, use a hard link or a copy.
 
-**Test.** `test_its_own_library_finds_the_new_values_and_all_else_unchanged` in `tests/files/test_updates_in_place.py`.
-
-**Found by** a search of 074b70fd.
+**Test.** `test_a_read_after_a_write_gets_the_dataset_that_it_names` in `tests/files/test_what_a_path_means.py`, and `test_its_own_library_finds_the_new_values_and_all_else_unchanged` in `test_updates_in_place.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `layout_of_old` tries each field alone as `f64`, for which an empty row is in doubt.
 
-**Not yet fixed.** Nothing was tried.
+**Fix.** The old table is surveyed with the type that the program read, which the reader now reports.
 
-**Test.** An expected failure in `tests/files/test_partial_updates.py`.
+**Cost.** None.
+
+**Test.** `tests/files/test_partial_updates.py`.

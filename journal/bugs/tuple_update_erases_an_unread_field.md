@@ -6,6 +6,8 @@
 
 **Cause.** The guard counts a tuple's numbers, and compares only outer names. It should know which fields were read.
 
-**Not yet fixed.** Nothing was tried.
+**Fix.** The reader [reports what it left out](../what-a-write-keeps.md#what-was-read), with the names of all fields at any depth, text included. The array must have each. A tuple has them only if the records were read as one.
 
-**Test.** An expected failure in `tests/files/test_partial_updates.py`.
+**Cost.** Records that were read by name cannot be replaced by a tuple, which would lose the names.
+
+**Test.** `tests/files/test_partial_updates.py`, and the seeded `test_random_updates.py`.

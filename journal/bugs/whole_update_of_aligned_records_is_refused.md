@@ -6,6 +6,8 @@
 
 **Cause.** Padding is taken for a text field that would be lost, and a tuple's names were compared.
 
-**Not yet fixed.** Judging a tuple by its count of fields was tried and undone, since it [let an unread field be replaced](tuple_update_erases_an_unread_field.md). For padding, the reader would have to tell it from text.
+**Fix.** The reader names the fields that hold no numbers, and padding has no name. A tuple that was read from records is written under their names. Judging a tuple by its count of fields had been tried and undone, since it [let an unread field be replaced](tuple_update_erases_an_unread_field.md).
 
-**Test.** An expected failure in `tests/files/test_partial_updates.py`.
+**Cost.** 0.2.0 called those fields `f0`, `f1` and so on.
+
+**Test.** `tests/files/test_partial_updates.py`, and the seeded `test_random_updates.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `expect_same_length` is not applied to a variable that the job wrote.
 
-**Not yet fixed.** Nothing was tried.
+**Fix.** [As for a variable that was not written](grown_netcdf_dimension_is_read_at_its_old_length.md). The staged one is padded with the fill value that it will get.
 
-**Test.** An expected failure in `tests/files/test_partial_updates.py`.
+**Cost.** As there.
+
+**Test.** `test_a_variable_is_not_read_at_its_old_length_after_its_dimension_has_grown` in `tests/files/test_what_a_path_means.py`.

@@ -17,11 +17,10 @@ void run_step(Worker& worker, const plan::Read& read);
 void run_step(Worker& worker, const plan::Write& write);
 
 /// Gives an array the values that a file holds.
-void read_into(Worker& worker, Instance& instance, const files::Location& location);
+files::Intake read_into(Worker& worker, Instance& instance, const files::Location& location);
 
-/// Gives an array the values that an input held when the job began. `called` is as in job::Input.
-void read_input(Worker& worker, Instance& instance, const files::Location& location,
-                const std::string& called = "");
+/// Gives an array the values that an input held when the job began.
+void read_input(Worker& worker, Instance& instance, const files::Location& location);
 
 files::Names lines_of_input(Worker& worker, const std::string& path);
 
@@ -32,12 +31,15 @@ struct FileToRead {
   bool is_input = true;  // If not, the job wrote it.
   std::string called;    // As in job::Input.
   std::string asked;     // The path that the program gave, if the job wrote it.
-  TESSEL_FIELDS(location, location.other_inputs, is_input, called, asked)
+  TESSEL_FIELDS(location, location.other_inputs, location.grown, is_input, called, asked)
 };
 
 /// For rank 0. A path means the file that the program wrote there, if it has, and otherwise an
 /// input.
 FileToRead choose_file(Worker& worker, const plan::File& file);
+
+/// Also for rank 0, after each reading.
+void note_intake(Worker& worker, const std::string& path, const files::Intake& intake);
 
 /// Collective: rank 0 chooses for all, since machines may see different directories.
 FileToRead file_to_read(Worker& worker, const plan::File& file);

@@ -110,6 +110,20 @@ bool may_be_sparse(Worker& worker, const plan::Array& array, const files::Locati
   return !answer.empty();
 }
 
+files::Intake take_input(Worker& worker, Instance& instance, const files::Location& location,
+                         const std::string& called) {
+  const double bytes =
+      double(instance.region.size()) * size_of(worker.plan.arrays[instance.declared_as].element);
+  files::Intake intake =
+      with_input(worker, location, called, bytes,
+                 [&](const files::Location& here) { return read_into(worker, instance, here); });
+  if (!worker.host.saves()) worker.inputs.report();
+  worker.inputs.close();
+  if (worker.host.saves() && location.grown.empty())
+    instance.origin = {location, instance.version()};
+  return intake;
+}
+
 }  // namespace
 
 FileToRead file_to_read(Worker& worker, const plan::File& file) {
@@ -140,8 +154,8 @@ FileToRead choose_file(Worker& worker, const plan::File& file) {
   const auto meant =
       worker.written.meant_by(has_path ? output_location(worker, file) : as_input, as_input);
   if (meant.write == 0) {
-    worker.written.note_input(as_input, !file.start.empty());
-    FileToRead chosen{as_input, true,
+    worker.written.note_input(as_input);
+    FileToRead chosen{meant.location, true,
                       files::bound_input(worker.job.bindings, file.name) ? "" : file.name};
     for (const plan::Read* read : plan::reads_of(worker.plan))
       chosen.location.note_input(read->file.name.empty() ? read->file.subject : read->file.name);
@@ -159,13 +173,15 @@ files::Declared describe(const plan::Array& array, files::Shape shape) {
   return {array.name, array.element, std::move(shape), array.factors, array.size_origins};
 }
 
-void read_into(Worker& worker, Instance& instance, const files::Location& location) {
+files::Intake read_into(Worker& worker, Instance& instance, const files::Location& location) {
   const plan::Array& array = worker.plan.arrays[instance.declared_as];
   const files::Declared declared = describe(array, dense::shape_of(instance.region));
   std::optional<sparse::Sorted> entries;
+  files::Intake intake;
   const bool counts_zeros = may_be_sparse(worker, array, location);
   if (counts_zeros)
-    entries = sparse::read_entries(worker.team, location, declared, instance.region, array.storage);
+    entries = sparse::read_entries(worker.team, location, declared, instance.region, array.storage,
+                                   &intake);
   if (counts_zeros || array.storage != Storage::automatic)
     worker.storage_reasons[instance.declared_as] = storage_reason(array, entries);
   if (entries) {
@@ -174,10 +190,11 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
     if (array.is_operator) worker.products.prepare(instance);
   } else {
     instance.sparse.reset();
-    worker.files.read(location, declared, worker.instances.for_writing(instance));
+    intake = worker.files.read(location, declared, worker.instances.for_writing(instance));
   }
   instance.version_read = instance.version();
   instance.origin.reset();
+  return intake;
 }
 
 void start_files(Worker& worker, job::Inputs inputs) {
@@ -205,15 +222,8 @@ void run_step(Worker& worker, const plan::Measure& measure) {
   worker.written.end_read();
 }
 
-void read_input(Worker& worker, Instance& instance, const files::Location& location,
-                const std::string& called) {
-  const double bytes =
-      double(instance.region.size()) * size_of(worker.plan.arrays[instance.declared_as].element);
-  with_input(worker, location, called, bytes,
-             [&](const files::Location& here) { read_into(worker, instance, here); });
-  if (!worker.host.saves()) worker.inputs.report();
-  worker.inputs.close();
-  if (worker.host.saves()) instance.origin = {location, instance.version()};
+void read_input(Worker& worker, Instance& instance, const files::Location& location) {
+  take_input(worker, instance, location, "");
 }
 
 files::Names lines_of_input(Worker& worker, const std::string& path) {
@@ -239,11 +249,18 @@ void run_step(Worker& worker, const plan::Read& read) {
   FileToRead file = file_to_read(worker, read.file);
   for (const plan::TextPiece& position : read.file.start)
     file.location.start.push_back(worker.frame.get<std::int64_t>(*position.value));
-  if (file.is_input)
-    return unless_one_machine_lacks(
-        worker, read.file, [&] { read_input(worker, instance, file.location, file.called); });
-  read_into(worker, instance, file.location);
+  const auto as_input = [&] { return take_input(worker, instance, file.location, file.called); };
+  files::Intake intake = file.is_input ? unless_one_machine_lacks(worker, read.file, as_input)
+                                       : read_into(worker, instance, file.location);
   worker.written.end_read();
+  intake.is_own = !file.is_input;
+  if (worker.team.rank() == 0)
+    note_intake(worker, file.is_input ? file.location.path : file.asked, intake);
+}
+
+void note_intake(Worker& worker, const std::string& path, const files::Intake& intake) {
+  if (worker.member_files) return worker.member_files->note_intake(path, intake);
+  worker.written.note_intake(path, intake);
 }
 
 void blame_if_only_it_lacks(Worker& worker, Rank runner, const std::string& path,

@@ -1,6 +1,7 @@
 """Writing back what was read: refused if a part would be lost, and not otherwise."""
 
 import shutil
+import sys
 
 import h5py
 import netCDF4
@@ -8,9 +9,7 @@ import numpy as np
 import pytest
 import segyio
 
-
-def is_open(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+from support import ROOT, TESSEL
 
 
 def run(tessel, text, status=0):
@@ -19,8 +18,7 @@ def run(tessel, text, status=0):
 
 @pytest.mark.parametrize("before", [
     'input phases: [0..?] int from "t.csv:phase"\nprint size(phases)',
-    pytest.param('input a: [0..?] (phase: int, time: f64) from "t.csv"\nwrite a to "t.csv"',
-                 marks=is_open("second_reading_lets_a_row_filter_erase_rows")),
+    'input a: [0..?] (phase: int, time: f64) from "t.csv"\nwrite a to "t.csv"',
 ], ids=["a column was read", "it was updated"])
 def test_rows_that_a_filter_left_out_stay(tessel, before):
     table = tessel.write("phase,time\n1,2.5\n2,4.5\n", "t.csv")
@@ -47,7 +45,7 @@ def test_one_column_keeps_its_remarks(tessel):
     assert table.read_text() == "2 # noisy\n3\n4\n"
 
 
-@pytest.mark.parametrize("name", ["n.npy", pytest.param("n.h5", marks=is_open("tuple_update_erases_an_unread_field"))])
+@pytest.mark.parametrize("name", ["n.npy", "n.h5"])
 def test_and_a_field_that_a_tuple_would_replace_unread(tessel, tmp_path, name):
     records = np.ones(2, [("x", "f8"), ("y", "f8")])
     np.save(tmp_path / "n.npy", records)
@@ -57,7 +55,6 @@ def test_and_a_field_that_a_tuple_would_replace_unread(tessel, tmp_path, name):
     run(tessel, f'input t: [0..?] (x: f64) from "{place}"\nlet pair = (t.x, t.x)\nwrite pair to "{place}"', 1)
 
 
-@is_open("whole_update_of_aligned_records_is_refused")
 @pytest.mark.parametrize("align, element", [(False, "(i32, f64)"), (True, "(x: i32, y: f64)")])
 def test_all_of_some_records_may_be_written_back(tessel, tmp_path, align, element):
     np.save(tmp_path / "a.npy", np.array([(1, 2), (3, 4)], np.dtype([("x", "i4"), ("y", "f8")], align=align)))
@@ -65,14 +62,12 @@ def test_all_of_some_records_may_be_written_back(tessel, tmp_path, align, elemen
     assert np.load(tmp_path / "a.npy").tolist() == [(1, 2), (3, 4)]
 
 
-@is_open("table_with_an_empty_row_cannot_gain_a_column")
 def test_a_table_with_an_empty_last_row_may_gain_a_column(tessel):
     table = tessel.write("x,y\n1,2.5\n3,4\n,\n", "t.csv")
     run(tessel, 'input t: [0..?] (x: int, y: f64) from "t.csv"\nlet u = (x = t.x, y = t.y, z = t.y)\nwrite u to "t.csv"')
     assert table.read_text().startswith("x,y,z\n")
 
 
-@is_open("cube_with_iline_option_cannot_take_a_copys_geometry")
 def test_a_cube_with_its_numbers_elsewhere_may_replace_a_copy(tessel, tmp_path):
     segyio.tools.from_array(str(tmp_path / "a.sgy"), np.ones((2, 3, 2), "f4"))
     with segyio.open(tmp_path / "a.sgy", "r+") as file:
@@ -84,18 +79,76 @@ def test_a_cube_with_its_numbers_elsewhere_may_replace_a_copy(tessel, tmp_path):
         assert np.all(segyio.tools.cube(file) == 2)
 
 
-@is_open("written_netcdf_variable_is_read_at_its_old_length")
 def test_a_written_variable_is_not_read_at_its_old_length(tessel, tmp_path):
     with netCDF4.Dataset(tmp_path / "m.nc", "w") as file:
         file.createDimension("t", None)
         for name in "ab":
             file.createVariable(name, "f8", ("t",))[:] = [1, 2, 3]
     text = 'var long: [0..5] f64\nvar short: [0..3] f64\nwrite short to "m.nc:b"\nwrite long to "m.nc:a"\n'
-    assert run(tessel, text + 'input b: [0..?] f64 from "m.nc:b"\nprint size(b)', None).stdout in ("", "5\n")
+    assert run(tessel, text + 'input b: [0..?] f64 from "m.nc:b"\nprint size(b)').stdout == "5\n"
 
 
-@is_open("members_window_crops_its_file")
 def test_a_window_that_a_member_read_does_not_crop_its_file(tessel, tmp_path):
     np.save(tmp_path / "a0.npy", np.arange(6.0))
     run(tessel, 'each s in 0..1 {\n  var t: [0..2] f64\n  read t from "a{s}.npy" at 1\n  write t to "a{s}.npy"\n}', None)
     assert np.load(tmp_path / "a0.npy").size == 6
+
+
+def test_nor_does_one_of_a_dataset_that_stood_in_for_another_name(tessel, tmp_path):
+    with h5py.File(tmp_path / "t.h5", "w") as file:
+        file["speed"] = np.arange(6.0)
+    assert "would be lost" in run(tessel, 'input t: [0..2] f64 from "t.h5" at 1\nwrite t to "t.h5:speed"', 1).stderr
+
+
+def test_a_file_that_holds_only_the_jobs_own_values_may_be_cropped(tessel, tmp_path):
+    run(tessel, 'var a: [0..6] f64\nwrite a to "a.npy"\ninput t: [0..2] f64 from "a.npy" at 1\nwrite t to "a.npy"')
+    assert np.load(tmp_path / "a.npy").size == 2
+
+
+def test_wider_numbers_do_not_take_the_place_of_a_raw_header(tessel, tmp_path):
+    np.arange(6, dtype="i2").tofile(tmp_path / "a.bin")
+    assert "would be lost" in run(tessel, 'input t: [0..?] f64 from "a.bin:int16,skip=2"\nwrite t to "a.bin:float64"', 1).stderr
+
+
+def test_a_member_reads_back_a_column_by_the_name_that_it_keeps(tessel):
+    tessel.write("time\n1.5\n", "t.csv")
+    text = 'input t: [0..?] f64 from "t.csv:time"\neach k in 0..1 {\nwrite t + 1 to "t.csv"\ninput u: [0..?] f64 from "t.csv:time"\nprint u[0]\n}'
+    assert run(tessel, text).stdout == "2.5\n"
+
+
+def test_traces_that_were_read_as_grids_keep_their_headers(tessel, tmp_path):
+    segyio.tools.from_array2D(str(tmp_path / "a.sgy"), traces := np.arange(12, dtype="f4").reshape(2, 6), dt=500)
+    run(tessel, 'region Grid = [0..2, 0..3]\ninput t: [0..2, Grid] f32 from "a.sgy"\nwrite 2 * t to "a.sgy"')
+    with segyio.open(tmp_path / "a.sgy") as file:
+        assert np.array_equal(file.trace.raw[:], 2 * traces) and segyio.tools.dt(file) == 500
+
+
+def test_a_job_that_goes_on_from_its_checkpoint_knows_what_it_left_out(tessel, tmp_path):
+    np.save(tmp_path / "a.npy", np.arange(6.0))
+    program = tessel.write('tunable steps = 2\ninput t: [0..2] f64 from "a.npy" at 1\n'
+                           'iterate k in 0..steps {\nt += 1\nif k == 3 { write t to "a.npy" }\n}')
+    command = "run", program, "--simulate-machines", 2, "--job", "job"
+    tessel(*command)
+    assert "would be lost" in tessel(*command, "--set", "steps=5", status=1).stderr
+
+
+@pytest.mark.parametrize("name", ["a.sgy", "a.mtx", "a.npz"])
+def test_a_window_crops_no_earlier_output(tessel, name):
+    tessel("run", tessel.write(f'var a: [0..4, 0..4] f32 = 1\nwrite a to "{name}"'), "--interpret")
+    assert "would be lost" in run(tessel, f'input a: [0..2, 0..4] f32 from "{name}" at (1, 0)\nwrite a to "{name}"', 1).stderr
+
+
+def test_a_resident_job_forgets_what_it_left_out_once_its_caller_replaces_the_file(tessel):
+    caller = tessel.write("""import numpy, tessel
+numpy.save("a.npy", numpy.ones(6))
+program = 'var t: [0..2] f64\\nfn get() { read t from "a.npy" at 0 }\\nfn put() { write t to "a.npy" }'
+with tessel.Job(program, processes=2) as job:
+    job.get()
+    numpy.save("a.npy", numpy.ones(2))
+    job.put()
+    print("replaced", flush=True)
+    numpy.save("a.npy", numpy.ones(7))
+    job.get()
+    job.put()""", "caller.py")
+    done = tessel.start_other(sys.executable, "-B", caller, env={"PYTHONPATH": str(ROOT / "python"), "TESSEL": str(TESSEL)}).wait(status=1)
+    assert done.stdout == "replaced\n" and "would be lost" in done.stderr

@@ -174,9 +174,9 @@ def test_a_dataset_is_read_back_by_any_of_its_names_and_the_others_as_they_were(
         read x from "s.h5:best"; print sum(x)
         write x to "s.h5:first picks"
         read x from "s.h5:picks"; print sum(x)""")
-    assert tessel("run", program, *way).stdout == "4\n8\n0\n28\n"
+    assert tessel("run", program, *way).stdout == "4\n8\n8\n28\n"
     with h5py.File(tmp_path / "s.h5") as file:
-        assert file["line/speed"][0] == 2 and file["picks"][0] == 7 and file["best"][0] == 0
+        assert file["line/speed"][0] == 2 and file["picks"][0] == 7
 
 
 # The keeper dies once, just before or after it replaces model.npy.

@@ -49,11 +49,13 @@ def make_hdf5(path, values, chance):
     with h5py.File(path, "w", userblock_size=chance.choice([0, 512])) as file:
         file.create_dataset("vp", data=values.astype(chance.choice(["f8", ">f4", "i2"])), compression=chance.choice([None, "gzip"]))
         file["vp"].attrs["units"], file.attrs["survey"], file["line/vs"] = "m/s", 7, values / 2
-        file["start"] = chance.choice([file["vp"], h5py.SoftLink("/vp"), values])
+        file["start"] = chance.choice([file["vp"], values])
+        file["latest"] = h5py.SoftLink("/vp")
         file["line/first"] = h5py.SoftLink(chance.choice(["/start", "vs"]))
 
     def look():
         with h5py.File(path) as file:
+            assert file["latest"] == file["vp"]
             return file["vp"][:], ([file[name][:].tolist() for name in ("start", "line/vs", "line/first")], dict(file["vp"].attrs), dict(file.attrs))
 
     return look

@@ -40,7 +40,10 @@ CASES = [
     (None, None, "model.h5", "model.h5", 1),
     ({"v2/m": 5, "new": h5py.SoftLink("/v2")}, None, "model.h5:v2/m", "model.h5:new/m", 1),
     ({"v2/m": 5, "new": h5py.SoftLink("/v2")}, None, "model.h5:new/a/b", "model.h5:v2/a/b", 1),
-    ({"m": 5, "start": h5py.SoftLink("/m")}, None, "model.h5:m", "model.h5:start", 5),
+    ({"m": 5, "start": h5py.SoftLink("/m")}, None, "model.h5:m", "model.h5:start", 1),
+    ({"m": 5, "start": h5py.SoftLink("/m")}, None, "model.h5:start", "model.h5:m", 5),
+    ({"v2/m": 5, "v2/best": h5py.SoftLink("m"), "latest": h5py.SoftLink("/v2/best")}, None, "model.h5:v2/m", "model.h5:latest", 1),
+    ({"b": 5, "latest": h5py.SoftLink("/v3/m")}, None, "model.h5:v3/m", "model.h5:latest", 1),
     ({"b": 5}, {"b": 6}, "model.h5:a", "model.h5:b", 5),
     ({"vp": 5}, {}, "model.h5", "model.h5", 5),
     (None, {"b": 6}, "model.h5:a", "model.h5:b", None),
@@ -216,12 +219,29 @@ def test_a_new_input_on_the_submitter_is_kept_by_a_run_that_replaces_the_old(tes
     assert sorted(np.load(path)[0] for path in machines.data.glob("*.npy")) == [3, 77]
 
 
-@pytest.mark.parametrize("loop", ["for", pytest.param("each", marks=pytest.mark.xfail(strict=True))])
-def test_a_variable_is_not_read_at_its_old_length_after_its_dimension_has_grown(tessel, tmp_path, loop):
-    with netCDF4.Dataset(tmp_path / "m.nc", "w") as file:
+def records(path):
+    with netCDF4.Dataset(path, "w") as file:
         file.createDimension("t", None)
         for name in "ab":
             file.createVariable(name, "f8", ["t"])[:] = [1, 2]
-    program = tessel.write(f'param n = 2\n{loop} k in 0..1 {{ let a: [0..n] f64 = 9\nwrite a to "m.nc"\ninput b: [0..?] f64 from "m.nc"\nprint size(b) }}')
-    assert tessel("run", program, "-n", 1).stdout == "2\n"
-    assert "made its dimension longer" in tessel("run", program, "-n", 1, "--set", "n=4", status=1).stderr
+
+
+GROW = 'let a: [0..n] f64 = 9\nwrite a to "m.nc"\n'
+UPDATE = 'let c: [0..2] f64 = 1.5\nwrite c to "m.nc:b"\n'
+LOOK = 'input b: [0..?] f64 from "m.nc"\nprint size(b), count(b != b), nansum(b)\n'
+
+
+@WAYS
+@pytest.mark.parametrize("outside, inside", [(GROW + LOOK, ""), ("", GROW + LOOK), (GROW, LOOK), (UPDATE, GROW + LOOK), ("", UPDATE + GROW + LOOK)],
+                         ids=["job", "member", "job grows", "job updates", "member updates"])
+def test_a_variable_is_not_read_at_its_old_length_after_its_dimension_has_grown(tessel, tmp_path, way, outside, inside):
+    program = tessel.write(f"param n = 2\n{outside}each k in 0..1 {{\n{inside}}}")
+    for length in 2, 4:
+        records(tmp_path / "m.nc")
+        assert tessel("run", program, *way, "--set", f"n={length}").stdout == f"{length} {length - 2} 3\n"
+
+
+def test_a_member_may_not_read_a_variable_that_an_earlier_one_made_longer(tessel, tmp_path):
+    records(tmp_path / "m.nc")
+    program = tessel.write(f"param n = 4\neach k in 0..2 {{ if k == 0 {{ {GROW} }} else {{ {LOOK} }} }}")
+    assert "another member has written" in tessel("run", program, "-n", 2, status=1).stderr

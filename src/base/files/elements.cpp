@@ -55,12 +55,16 @@ std::string to_string(Number number) {
 
 void Element::add(const std::string& name, const Element& member, std::size_t offset) {
   constexpr std::size_t kMostFields = 1 << 16;
-  if (fields.size() + member.fields.size() > kMostFields)
+  if (fields.size() + member.fields.size() + others.size() + member.others.size() > kMostFields)
     throw Malformed(fmt::format("expected records of at most {} numbers", kMostFields));
-  for (const Field& field : member.fields) {
-    const bool joins = field.name.empty() || field.name.starts_with('[');
-    fields.push_back({field.number, offset + field.offset, name + (joins ? "" : ".") + field.name});
-  }
+  const auto joined = [&](const std::string& inner) {
+    return name + (inner.empty() || inner.starts_with('[') ? "" : ".") + inner;
+  };
+  for (const Field& field : member.fields)
+    fields.push_back({field.number, offset + field.offset, joined(field.name)});
+  for (const std::string& other : member.others) others.push_back(joined(other));
+  // Padding has no name.
+  if (member.fields.empty() && member.others.empty() && !name.empty()) others.push_back(name);
 }
 
 Element Element::repeated(std::int64_t count) const {

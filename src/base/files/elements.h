@@ -49,6 +49,9 @@ struct Element {
   };
   std::vector<Field> fields;
   std::size_t bytes = 0;
+  /// The names of a file's fields that hold no numbers, such as text. Like `Location::loan`, this
+  /// is not encoded, since an input's hash covers that encoding.
+  std::vector<std::string> others;
   TESSEL_FIELDS(fields, bytes)
 
   static Element of(Number number) { return {{{number}}, std::size_t(number.bytes)}; }

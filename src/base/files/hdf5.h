@@ -30,7 +30,7 @@ std::vector<std::string> pieces_named_in(const std::vector<std::string>& files);
 /// its values (hdf5_pieces.h), and needs no piece to be here.
 std::uint64_t hash_of_sources(const Location& location);
 
-/// Those of `names` by which a write would replace or make this dataset.
+/// Those of `names` by which a write would replace or make the dataset that this one leads to.
 std::vector<std::string> aliases_among(const Location& location, std::vector<std::string> names);
 
 /// Gives the empty file `draft` a dataset of zeros for the array. Returns the offset at which its
@@ -47,15 +47,13 @@ void mark_as_if_merged(const std::string& draft, std::int64_t offset, const Loca
 /// Whether those marks depend on the values, so that room cannot be made without them.
 bool is_marked_by_its_values(const std::string& placement);
 
-/// The names of a compound dataset's fields, also of those that are no numbers.
-std::vector<std::string> fields_of_dataset(const Location& location);
-
-/// Throws a UserError if one of these writes, which are still to be added to the input's file, will
-/// make that NetCDF variable longer.
-void expect_same_length(const Location& input, const std::vector<std::string>& placements);
+/// The shape that a NetCDF variable will have once the datasets of those names and shapes are in
+/// its file. Empty unless they make one of its dimensions longer.
+Shape grown_shape(const Location& variable, std::map<std::string, Shape> writes);
 
 /// As the program named it.
 std::string dataset_of(const std::string& placement);
+Shape shape_of_dataset(const std::string& placement);
 
 class Hdf5Process;
 

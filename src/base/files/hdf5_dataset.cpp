@@ -5,8 +5,11 @@
 #include <algorithm>
 
 #include "base/files/hdf5_gate.h"
+#include "base/files/hdf5_names.h"
 #include "base/files/hdf5_objects.h"
 #include "base/files/hdf5_pieces.h"
+#include "base/files/netcdf_dimensions.h"
+#include "base/files/netcdf_marks.h"
 #include "base/files/sandbox.h"
 #include "base/files/source.h"
 #include "base/hash.h"
@@ -96,8 +99,7 @@ std::vector<std::string> datasets_in(hid_t file, bool with_scales) {
 }
 
 /// Sets `name` to that of the dataset.
-Hdf5Id open_dataset(const Location& location, std::string& name) {
-  const Hdf5Id file = open_file(location.path);
+Hdf5Id open_dataset(hid_t file, const Location& location, std::string& name) {
   name = stored_name(file, location.meant_dataset());
   if (std::optional<Hdf5Id> dataset = find_dataset(file, name)) return std::move(*dataset);
   if (hdf5_gate::places_searched().empty()) {
@@ -113,7 +115,16 @@ Hdf5Id open_dataset(const Location& location, std::string& name) {
 
 Hdf5Id open_dataset(const Location& location) {
   std::string name;
-  return open_dataset(location, name);
+  return open_dataset(open_file(location.path), location, name);
+}
+
+/// Sets `name` to the one that a write would have to replace.
+Hdf5Id open_and_name(const Location& location, std::string& name) {
+  const Hdf5Id file = open_file(location.path);
+  Hdf5Id dataset = open_dataset(file, location, name);
+  const std::string meant = location.meant_dataset();
+  name = name != meant && name == stored_name(file, meant) ? meant : name_behind_links(file, name);
+  return dataset;
 }
 
 /// What an array type holds, after adding its dimensions to `shape`.
@@ -145,10 +156,21 @@ void append_box(std::string& to, const char* from, std::span<const std::int64_t>
     append_box(to, from + i * stride, shape.subspan(1), begin + 1, count + 1, bytes);
 }
 
+/// What a staged variable will seem to hold beyond its end, once it is in its file.
+Hdf5Id fill_once_merged(hid_t staged, hid_t type) {
+  Hdf5Id creation(hdf5().H5Pcreate(*hdf5().H5P_CLS_DATASET_CREATE_ID_g));
+  const double missing = NAN;
+  if (hdf5().H5Tget_class(type) == H5T_FLOAT)
+    hdf5().H5Pset_fill_value(creation, *hdf5().H5T_IEEE_F64LE_g, &missing);
+  else
+    set_netcdf_fill(creation, staged, type);
+  return creation;
+}
+
 }  // namespace
 
 Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack, bool as_written)
-    : stored_(open_dataset(location)),
+    : stored_(open_and_name(location, name_)),
       type_(hdf5().H5Tget_native_type(Hdf5Id(hdf5().H5Dget_type(stored_.id())), H5T_DIR_ASCEND)),
       shape_(stored_.shape()) {
   // NetCDF's library reads plain HDF5 too, so a file without its marks may be meant as either.
@@ -160,6 +182,11 @@ Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack, bool as_written)
     throw Malformed(
         fmt::format("expected the shape {} of its dimensions, but found only {} written",
                     to_string(shape_), to_string(stored_.shape())));
+  if (!shape_.empty() && location.grown.size() == shape_.size()) {
+    std::ranges::transform(shape_, location.grown, shape_.begin(), std::ranges::max);
+    if (!has_fill_value(stored_.creation()))
+      staged_fill_.emplace(fill_once_merged(stored_.id(), type_));
+  }
   element_ = unfold_type(type_, shape_);
   if (is_variable && shape_.empty()) shape_ = {1};  // A scalar is read as it is written.
   if (!is_variable || element_.is_record()) return;
@@ -184,7 +211,8 @@ std::string Hdf5Dataset::read_items(const Box& box, hid_t type) {
     written.count[d] = std::clamp<std::int64_t>(stored_.shape()[d] - box.begin[d], 0, box.count[d]);
   const Hdf5Id from(h5.H5Dget_space(stored_.id())), to = make_space(box.count);
   if (written.count != box.count) {
-    hdf5_check(h5.H5Pget_fill_value(stored_.creation(), type, bytes.data()), "a fill value");
+    const hid_t creation = staged_fill_ ? hid_t{*staged_fill_} : stored_.creation();
+    hdf5_check(h5.H5Pget_fill_value(creation, type, bytes.data()), "a fill value");
     for (std::size_t at = item_bytes; at < bytes.size(); ++at) bytes[at] = bytes[at - item_bytes];
     select(to, {Shape(box.count.size()), written.count});
   }
@@ -229,7 +257,7 @@ std::string Hdf5Dataset::read(const Box& box) {
 
 DatasetPlace list_links(const Location& location) {
   std::string name;
-  StoredDataset(open_dataset(location, name)).find_all_sources();
+  StoredDataset(open_dataset(open_file(location.path), location, name)).find_all_sources();
   std::vector<std::string> paths = hdf5_gate::places_searched();
   std::ranges::sort(paths);
   paths.erase(std::unique(paths.begin(), paths.end()), paths.end());
@@ -252,6 +280,17 @@ std::vector<std::string> list_sources(const std::vector<std::string>& files) {
     }
   }
   return {sources.begin(), sources.end()};
+}
+
+Shape shape_after(const Location& location, const std::map<std::string, Shape>& writes) {
+  const Hdf5Id variable = open_dataset(location), file = open_file(location.path);
+  if (!has_dimensions(variable) || !(is_netcdf(location) || is_made_as_netcdf(variable))) return {};
+  const Shape before = netcdf_shape(variable);
+  Shape after = before;
+  for (const auto& [name, shape] : writes)
+    if (const auto other = find_dataset(file, stored_name(file, name)))
+      grow_with(variable, after, *other, shape);
+  return after == before ? Shape() : after;
 }
 
 std::uint64_t hash_sources(const Location& location) {

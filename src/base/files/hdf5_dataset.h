@@ -17,6 +17,7 @@ class Hdf5Dataset {
   /// With `unpack`, numbers are read as a NetCDF variable's attributes say.
   Hdf5Dataset(const Location& location, bool unpack, bool as_written);
 
+  const std::string& name() const { return name_; }
   /// If its type is an array, that array's dimensions come last.
   const Shape& shape() const { return shape_; }
   const Element& element() const { return element_; }
@@ -28,17 +29,20 @@ class Hdf5Dataset {
  private:
   std::string read_items(const Box& box, hid_t type);
 
+  std::string name_;
   StoredDataset stored_;
   Hdf5Id type_;
+  std::optional<Hdf5Id> staged_fill_;  // In place of its own creation properties.
   Shape shape_;
   Element element_;
   std::optional<NetcdfPacking> packing_;
   bool unpacks_ = false;
 };
 
-/// As `place_of_dataset`, `pieces_named_in` and `hash_of_sources` in hdf5.h.
+/// As `place_of_dataset`, `pieces_named_in`, `hash_of_sources` and `grown_shape` in hdf5.h.
 DatasetPlace list_links(const Location& location);
 std::vector<std::string> list_sources(const std::vector<std::string>& files);
 std::uint64_t hash_sources(const Location& location);
+Shape shape_after(const Location& location, const std::map<std::string, Shape>& writes);
 
 }  // namespace tessel::files

@@ -1,5 +1,6 @@
 #include "base/files/hdf5_names.h"
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/files/hdf5_gate.h"
@@ -9,6 +10,8 @@
 
 namespace tessel::files {
 namespace {
+
+constexpr int kMostLinks = 16;  // The library follows no more.
 
 /// Follows no link to another file.
 std::optional<Hdf5Id> open_within(hid_t file, const std::string& name) {
@@ -21,6 +24,13 @@ std::optional<Hdf5Id> open_within(hid_t file, const std::string& name) {
   return object < 0 ? std::nullopt : std::optional(Hdf5Id(object));
 }
 
+/// Equal for two handles of one object.
+std::pair<unsigned long, haddr_t> identity_of(hid_t object) {
+  H5O_info_t info;
+  hdf5_check(hdf5().H5Oget_info2(object, &info, H5O_INFO_BASIC), "a sound dataset");
+  return {info.fileno, info.addr};
+}
+
 /// The last group on its path that exists, and the rest of the path.
 auto entry_in(hid_t file, const std::string& name) {
   const std::filesystem::path whole = full_name(name);
@@ -30,53 +40,44 @@ auto entry_in(hid_t file, const std::string& name) {
   return std::pair(identity_of(file), whole.relative_path());
 }
 
+/// Empty unless it is a soft link.
+std::filesystem::path target_of_link(hid_t file, const std::filesystem::path& name) {
+  const std::optional<Hdf5Id> group = open_within(file, name.parent_path());
+  H5L_info_t link;
+  if (!group || hdf5().H5Lget_info(*group, name.filename().c_str(), &link, H5P_DEFAULT) < 0 ||
+      link.type != H5L_TYPE_SOFT)
+    return {};
+  std::vector<char> target(link.u.val_size + 1);
+  hdf5().H5Lget_val(*group, name.filename().c_str(), target.data(), link.u.val_size, H5P_DEFAULT);
+  return full_name(name.parent_path() / target.data());
+}
+
 }  // namespace
 
-std::pair<unsigned long, haddr_t> identity_of(hid_t object) {
-  H5O_info_t info;
-  hdf5_check(hdf5().H5Oget_info2(object, &info, H5O_INFO_BASIC), "a sound dataset");
-  return {info.fileno, info.addr};
+std::string name_behind_links(hid_t file, std::string name) {
+  for (int links = 0; links < kMostLinks; ++links) {
+    const std::string target = target_of_link(file, full_name(name));
+    if (target.empty()) break;
+    name = target;
+  }
+  return name;
 }
 
 std::vector<std::string> names_of_one_entry(const Location& location,
-                                            std::vector<std::string> names) {
+                                            const std::vector<std::string>& names) {
   hdf5_gate::admit(location.path);
   const Hdf5Id file(hdf5().H5Fopen(location.path.c_str(), kHdf5ReadOnly, hdf5_file_access()));
-  const auto entry = entry_in(file, location.dataset);
-  std::erase_if(names, [&](const std::string& name) { return entry_in(file, name) != entry; });
-  return names;
-}
-
-std::vector<std::string> names_of_fields(const Location& location) {
-  const auto& h5 = hdf5();
-  hdf5_gate::admit(location.path);
-  const Hdf5Id file(h5.H5Fopen(location.path.c_str(), kHdf5ReadOnly, hdf5_file_access()));
-  const std::optional<Hdf5Id> dataset = find_dataset(file, location.dataset);
-  if (!dataset) return {};
-  const Hdf5Id type(h5.H5Dget_type(*dataset));
-  std::vector<std::string> names;
-  for (int i = 0; i < h5.H5Tget_nmembers(type); ++i) {
-    char* const name = h5.H5Tget_member_name(type, i);
-    names.emplace_back(name ? name : "");
-    h5.H5free_memory(name);
+  std::filesystem::path name = full_name(location.dataset);
+  for (int links = 0; links <= kMostLinks && !name.empty(); ++links) {
+    const auto entry = entry_in(file, name);
+    std::vector<std::string> found;
+    std::ranges::copy_if(names, std::back_inserter(found), [&](const std::string& other) {
+      return full_name(other).ends_with(name.filename().string()) && entry_in(file, other) == entry;
+    });
+    if (!found.empty()) return found;
+    name = target_of_link(file, name);
   }
-  return names;
-}
-
-void harden_other_names(hid_t file, const std::string& name, hid_t dataset) {
-  const auto& h5 = hdf5();
-  for (const std::string& other : links_in(file, /*only_hard=*/false)) {
-    H5L_info_t link;
-    if (h5.H5Lget_info(file, other.c_str(), &link, H5P_DEFAULT) < 0 || link.type != H5L_TYPE_SOFT)
-      continue;
-    const std::optional<Hdf5Id> object = open_within(file, other);
-    if (!object || identity_of(*object) != identity_of(dataset) ||
-        entry_in(file, other) == entry_in(file, name))
-      continue;
-    hdf5_check(h5.H5Ldelete(file, other.c_str(), H5P_DEFAULT), "to keep " + other);
-    hdf5_check(h5.H5Olink(dataset, file, other.c_str(), H5P_DEFAULT, H5P_DEFAULT),
-               "to keep " + other);
-  }
+  return {};
 }
 
 }  // namespace tessel::files

@@ -9,7 +9,6 @@
 #include "base/errors.h"
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_gate.h"
-#include "base/files/hdf5_names.h"
 #include "base/files/hdf5_objects.h"
 #include "base/files/hdf5_pieces.h"
 #include "base/files/netcdf.h"
@@ -157,7 +156,6 @@ class Placing {
 
   std::optional<std::int64_t> run() {
     if (std::optional<Hdf5Id> old = find_old()) {
-      harden_other_names(file_, request_.name, *old);
       if (!has_no_other_name(*old)) return fill(leave_to_other_names(std::move(*old)));
       const Hdf5Id space(hdf5().H5Dget_space(*old));
       if (request_.is_netcdf && is_scalar(space) && shape_ == Shape{1} && request_.pieces.empty())
@@ -369,20 +367,6 @@ class Placing {
 };
 
 }  // namespace
-
-std::string write_that_lengthens(const Location& input, const std::vector<PlaceDataset>& writes) {
-  hdf5_gate::admit(input.path);
-  const Hdf5Id file(hdf5().H5Fopen(input.path.c_str(), kHdf5ReadOnly, hdf5_file_access()));
-  const auto variable = find_dataset(file, stored_name(file, input.meant_dataset()));
-  if (!variable || !has_dimensions(*variable) ||
-      !(is_netcdf(input) || is_made_as_netcdf(*variable)))
-    return "";
-  for (const PlaceDataset& write : writes)
-    if (const auto other = find_dataset(file, stored_name(file, write.name));
-        other && grows_with(*variable, *other, write.shape))
-      return write.name;
-  return "";
-}
 
 void mark_like(const PlaceDataset& draft, const std::string& old_path) {
   hdf5_gate::admit(old_path);

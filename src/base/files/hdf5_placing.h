@@ -10,9 +10,6 @@ namespace tessel::files {
 
 std::optional<std::int64_t> place_dataset(PlaceDataset request);
 
-/// As `expect_same_length` in hdf5.h. Gives the first such write's name, or nothing.
-std::string write_that_lengthens(const Location& input, const std::vector<PlaceDataset>& writes);
-
 /// As `mark_as_if_merged` in hdf5.h.
 void mark_like(const PlaceDataset& draft, const std::string& old_path);
 

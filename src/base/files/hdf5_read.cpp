@@ -21,6 +21,7 @@ class Hdf5Source : public BufferedSource {
     if (location.loan) request.borrowed_bytes = location.loan->size();
     auto header = library_.ask_for<DatasetHeader>(request);
     packing_ = std::move(header.packing);
+    dataset = std::move(header.name);
     shape = std::move(header.shape);
     element = std::move(header.element);
     for (const Element::Field& field : element.fields)
@@ -42,8 +43,9 @@ class Hdf5Source : public BufferedSource {
     const std::int64_t count = volume(shape);
     const std::int64_t step =
         std::max<std::int64_t>(1, kBufferBytes / std::max<std::size_t>(element.bytes, 1));
-    std::uint64_t sum =
-        share.index == 0 ? hash_text(encoding::encode(DatasetHeader{shape, element, packing_})) : 0;
+    encoding::Writer header;
+    header(shape, element, packing_);
+    std::uint64_t sum = share.index == 0 ? hash_text(header.bytes) : 0;
     const std::int64_t chunks = (count + step - 1) / step;
     for (std::int64_t i = share.begin(chunks); i < share.end(chunks); ++i) {
       Hasher hasher(i);
@@ -81,7 +83,7 @@ class Hdf5Source : public BufferedSource {
 Element with_records_of_r_and_i(const Element& stored, const Type& wanted) {
   Shape small_extents;
   const Element declared = element_of(unfold(wanted, small_extents));
-  Element element{.bytes = stored.bytes};
+  Element element{.bytes = stored.bytes, .others = stored.others};
   for (const Element::Field& field : stored.fields) {
     const std::string stem = field.name.empty() ? "" : field.name + ".";
     const auto is_a_part = [&](const Element::Field& own) {

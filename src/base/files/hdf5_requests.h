@@ -6,17 +6,12 @@
 #include "base/encoding.h"
 #include "base/files/elements.h"
 #include "base/files/hdf5.h"
+#include "base/files/intake.h"
 #include "base/files/location.h"
 #include "base/files/sandbox.h"
 #include "base/files/shapes.h"
 
-namespace tessel {
-
-void serialize(auto& archive, Type& type) {
-  archive(type.kind, type.length, type.fields, type.name, type.field_names);
-}
-
-namespace files {
+namespace tessel::files {
 
 /// Gives a DatasetHeader. After that a Box gives its elements, packed in row-major order.
 struct OpenDataset {
@@ -25,13 +20,14 @@ struct OpenDataset {
   bool as_written = false;  // Without what a NetCDF variable lacks of its unlimited dimension.
   /// The size of a borrowed file. The process then asks for its bytes, by Runs.
   std::optional<std::int64_t> borrowed_bytes;
-  TESSEL_FIELDS(location, location.other_inputs, unpack, as_written, borrowed_bytes)
+  TESSEL_FIELDS(location, location.other_inputs, location.grown, unpack, as_written, borrowed_bytes)
 };
 struct DatasetHeader {
   Shape shape;
   Element element;
   std::string packing;  // Differs if the stored numbers stand for other values.
-  TESSEL_FIELDS(shape, element, packing)
+  std::string name;
+  TESSEL_FIELDS(shape, element, element.others, packing, name)
 };
 
 /// Gives the DatasetPlace of `place_of_dataset`.
@@ -79,16 +75,10 @@ struct MarkAsIfMerged {
   TESSEL_FIELDS(draft, old)
 };
 
-/// Gives the names of `fields_of_dataset`.
-struct ListFields {
+/// Gives the shape of `grown_shape`.
+struct FindGrowth {
   OpenDataset where;
-  TESSEL_FIELDS(where)
-};
-
-/// See `expect_same_length`.
-struct FindLengthening {
-  OpenDataset where;
-  std::vector<PlaceDataset> writes;
+  std::map<std::string, Shape> writes;
   TESSEL_FIELDS(where, writes)
 };
 
@@ -98,9 +88,8 @@ struct FindMatlabVariable {
   TESSEL_FIELDS(where)
 };
 
-using Hdf5Request =
-    std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases, PlaceDataset,
-                 FindMatlabVariable, MarkAsIfMerged, ListFields, FindLengthening>;
+using Hdf5Request = std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases,
+                                 PlaceDataset, FindMatlabVariable, MarkAsIfMerged, FindGrowth>;
 
 /// Answers the library's question about a borrowed file. As pread, it stops at the file's end.
 std::string read_borrowed(const std::shared_ptr<Loan>& loan, std::string_view question);
@@ -125,5 +114,4 @@ class Hdf5Process {
   Sandbox::Server helper_;
 };
 
-}  // namespace files
-}  // namespace tessel
+}  // namespace tessel::files

@@ -22,8 +22,8 @@ class Server {
   std::string operator()(const OpenDataset& open) {
     borrow_if_lent(open);
     dataset_.emplace(open.location, open.unpack, open.as_written);
-    return encoding::encode(
-        DatasetHeader{dataset_->shape(), dataset_->element(), dataset_->describe_packing()});
+    return encoding::encode(DatasetHeader{dataset_->shape(), dataset_->element(),
+                                          dataset_->describe_packing(), dataset_->name()});
   }
   std::string operator()(const FindMatlabVariable& find) {
     const OpenDataset& open = find.where;
@@ -51,13 +51,9 @@ class Server {
     mark_like(mark.draft, mark.old.location.path);
     return encoding::encode(true);
   }
-  std::string operator()(const ListFields& list) {
-    borrow_if_lent(list.where);
-    return encoding::encode(names_of_fields(list.where.location));
-  }
-  std::string operator()(const FindLengthening& find) {
+  std::string operator()(const FindGrowth& find) {
     borrow_if_lent(find.where);
-    return encoding::encode(write_that_lengthens(find.where.location, find.writes));
+    return encoding::encode(shape_after(find.where.location, find.writes));
   }
 
  private:

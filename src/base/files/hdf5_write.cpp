@@ -46,27 +46,12 @@ void mark_as_if_merged(const std::string& draft, std::int64_t offset, const Loca
   // The publisher will refuse the dataset, and say why.
 }
 
-std::vector<std::string> fields_of_dataset(const Location& location) {
-  ListFields request{{location}};
-  if (location.loan) request.where.borrowed_bytes = location.loan->size();
-  return Hdf5Process(std::bind_front(read_borrowed, location.loan))
-      .ask_for<std::vector<std::string>>(request);
-}
-
-void expect_same_length(const Location& input, const std::vector<std::string>& placements) try {
-  FindLengthening request{{input}};
-  for (const std::string& placement : placements)
-    request.writes.push_back(encoding::decode<PlaceDataset>(placement).value());
-  if (input.loan) request.where.borrowed_bytes = input.loan->size();
-  const auto name =
-      Hdf5Process(std::bind_front(read_borrowed, input.loan)).ask_for<std::string>(request);
-  if (!name.empty())
-    throw UserError(
-        fmt::format("cannot read {} from {}: the job has made its dimension longer, by writing {}. "
-                    "Read it before that write",
-                    input.meant_dataset(), input.path, name));
+Shape grown_shape(const Location& variable, std::map<std::string, Shape> writes) try {
+  FindGrowth request{{variable}, std::move(writes)};
+  if (variable.loan) request.where.borrowed_bytes = variable.loan->size();
+  return Hdf5Process(std::bind_front(read_borrowed, variable.loan)).ask_for<Shape>(request);
 } catch (const Malformed&) {
-  // Whoever reads it will say what is wrong.
+  return {};  // Whoever reads it will say what is wrong.
 }
 
 bool is_marked_by_its_values(const std::string& placement) {
@@ -75,6 +60,10 @@ bool is_marked_by_its_values(const std::string& placement) {
 
 std::string dataset_of(const std::string& placement) {
   return encoding::decode<PlaceDataset>(placement).value().name;
+}
+
+Shape shape_of_dataset(const std::string& placement) {
+  return encoding::decode<PlaceDataset>(placement).value().shape;
 }
 
 Hdf5Merger::Hdf5Merger(std::string file)

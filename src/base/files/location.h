@@ -45,6 +45,9 @@ struct Location {
   /// What the program calls its other inputs, if it named no dataset here. A dataset that has one
   /// of these names does not stand in for `name`. Like `loan`, this is not encoded.
   std::vector<std::string> other_inputs;
+  /// A NetCDF variable's extents, if writes that are not yet in its file make its dimensions
+  /// longer. Not encoded either.
+  std::vector<std::int64_t> grown;
   TESSEL_FIELDS(path, dataset, name, is_own_file, start)
 
   /// `model.nc:vs,stored` asks for a NetCDF variable's numbers without its scale and its marks.

@@ -120,7 +120,7 @@ std::unique_ptr<Source> open_as_hdf5(const Location& location) {
   };
   const auto open_values = [&](const std::string& member) {
     std::unique_ptr<DenseSource> values = open(member);
-    const auto& [parts, bytes] = values->element;
+    const auto& [parts, bytes, others] = values->element;
     if (parts.size() == 2 && parts[0].name == "real" && parts[1].name == "imag" &&
         parts[0].number == Number{Kind::real, int(bytes / 2)} && parts[1].number == parts[0].number)
       values->element = Element::of({Kind::complex, int(bytes)});

@@ -146,15 +146,15 @@ void attach_dimensions(hid_t variable, const std::vector<Hdf5Id>& dimensions) {
   write_text(variable, kChosenDimensions, "by its shape");
 }
 
-bool grows_with(hid_t variable, hid_t other, const Shape& shape) {
+void grow_with(hid_t variable, Shape& extents, hid_t other, const Shape& shape) {
+  if (has_attribute(other, kChosenDimensions)) return;
   const auto all_of = [](hid_t one) {
     return is_dimension(one) ? References{reference_to(one)} : dimensions_of(one);
   };
   const References own = all_of(variable), others = all_of(other);
   for (std::size_t d = 0; d < std::min(others.size(), shape.size()); ++d)
-    if (std::ranges::count(own, others[d]) > 0 && shape[d] > length_of(follow(other, others[d])))
-      return !has_attribute(other, kChosenDimensions);
-  return false;
+    for (std::size_t place = 0; place < std::min(own.size(), extents.size()); ++place)
+      if (own[place] == others[d]) extents[place] = std::max(extents[place], shape[d]);
 }
 
 void detach_chosen_dimensions(hid_t variable) {

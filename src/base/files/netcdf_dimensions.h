@@ -15,7 +15,7 @@ void attach_dimensions(hid_t variable, const std::vector<Hdf5Id>& dimensions);
 /// Undoes that, so the variable can have another shape. Dimensions that others gave it stay.
 void detach_chosen_dimensions(hid_t variable);
 
-/// Whether giving `other` that shape would make one of the variable's dimensions longer.
-bool grows_with(hid_t variable, hid_t other, const Shape& shape);
+/// Makes the variable's `extents` as long as its dimensions become if `other` gets that shape.
+void grow_with(hid_t variable, Shape& extents, hid_t other, const Shape& shape);
 
 }  // namespace tessel::files

@@ -5,15 +5,13 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "base/errors.h"
 #include "base/files/audience.h"
 #include "base/files/file_server.h"
-#include "base/files/hdf5.h"
 #include "base/files/lender.h"
-#include "base/files/reader.h"
 #include "base/files/segy_writer.h"
-#include "base/files/write_table.h"
 #include "base/files/zip_archive.h"
 
 namespace tessel::files {
@@ -39,38 +37,45 @@ std::vector<std::string> named_arrays_in(InputFile file) try {
   return {};  // Nobody can read it.
 }
 
-constexpr std::string_view kPart = " at";
-
 [[noreturn]] void refuse_to_lose(const Location& output, std::string_view what) {
   refuse(output, fmt::format("the program writes back only some of its {}, and the others would be "
                              "lost. Write to another file",
                              what));
 }
 
-bool has_other_fields(const Element& held, const Element& written) {
-  return std::ranges::any_of(held.fields, [&](const Element::Field& field) {
-    return std::ranges::count(written.fields, field.name, &Element::Field::name) == 0;
+/// HDF5 stores a complex number as the fields `r` and `i`, so either stands for the other.
+bool has_fields(const Type& type, const std::vector<std::string>& names) {
+  Shape inner;
+  std::set<std::string> own;
+  for (const Element::Field& field : element_of(unfold(type, inner)).fields) {
+    const std::string stem = field.name.empty() ? "" : field.name + ".";
+    own.insert(field.name);
+    if (field.number.kind == Number::Kind::complex) own.insert({stem + "r", stem + "i"});
+  }
+  return std::ranges::all_of(names, [&](const std::string& name) {
+    return own.contains(name) || (own.contains(name + ".r") && own.contains(name + ".i"));
   });
 }
 
-void expect_whole_raw_update(const Location& output, const Declared& array, const Location& old,
-                             const Readings& readings) {
-  const auto is_partial = [](const std::string& reading) {
-    if (reading.ends_with(kPart)) return true;
-    return reading.find("skip=") != std::string::npos ||
-           reading.find("trailing=") != std::string::npos;
+bool has_room_for(const Declared& array, const Intake& intake) {
+  if (array.shape.size() == intake.whole.size())
+    return std::ranges::equal(array.shape, intake.whole, std::greater_equal());
+  const auto numbers = [](const Shape& shape, const Type& type) {
+    return volume(Shape{volume(shape), std::ssize(element_of(type).fields)});
   };
-  if (readings.empty() || !std::ranges::all_of(readings, is_partial)) return;
-  const std::optional<InputFile> file = open_old(old);
-  if (file &&
-      file->size() > volume(array.shape) * std::int64_t(packed_bytes(element_of(array.element))))
-    refuse_to_lose(output, "bytes");
+  return numbers(array.shape, array.element) >= numbers(intake.whole, intake.element);
 }
 
-std::optional<Description> describe_if_there(const Location& old) try {
-  return describe(old);
-} catch (const UserError&) {
-  return std::nullopt;
+/// Whether one reading took all the rows among which `choice` chose, or several shared them out.
+bool were_all_read(const Intake& choice, const Intakes& intakes) {
+  std::map<std::string, std::int64_t> chosen;  // By the options.
+  for (const Intake& intake : intakes) {
+    if (intake.part == Intake::Part::all) return true;
+    if (intake.is_own == choice.is_own) chosen[intake.options] = intake.rows;
+  }
+  std::int64_t rows = 0;
+  for (const auto& [options, count] : chosen) rows += count;
+  return rows == choice.whole[0];
 }
 
 }  // namespace
@@ -110,65 +115,31 @@ void expect_no_other_arrays(const Location& output, const Location& old) {
                fmt::join(names | std::views::take(20), ", ")));
 }
 
-std::string reading_of(const Location& input, bool is_of_a_part) {
-  const bool is_hdf5 = input_format_by_ending(input.path) == Format::hdf5;
-  return (is_hdf5 ? full_name(input.meant_dataset()) : input.dataset) +
-         std::string(is_of_a_part ? kPart : "");
-}
-
-TableForm form_to_keep(const Location& output, const Declared& array, const Location& old,
-                       const Readings& readings) {
-  if (!open_old(old)) return {array, separator_for(output)};
-  std::string_view lost = "columns";
-  std::optional<TableForm> shorter;  // Of a table that was read whole, and now has fewer rows.
-  for (const std::string& reading : readings.empty() ? Readings{""} : readings) {
-    const bool is_part = reading.ends_with(kPart);
-    const auto layout =
-        layout_of_old(old, reading.substr(0, reading.size() - (is_part ? kPart.size() : 0)), array);
-    if (!layout && readings.empty()) return {array, separator_for(output)};
-    if (!layout) continue;
-    if (layout->chooses_rows() || (is_part && array.rows() < layout->rows)) {
-      lost = "rows";
-    } else if (const std::optional<TableForm> form = form_of_update(old, *layout, array)) {
-      if (array.rows() >= layout->rows) return *form;
-      shorter = form;
-    }
+Type expect_whole_update(const Location& output, const Declared& array, const Intakes& intakes) {
+  Type element = array.element;
+  for (const Intake& intake : intakes)
+    if (intake.is_by_place) element = named_like(element, intake.element);
+  for (const Intake& intake : intakes) {
+    if (!intake.is_own && !has_fields(element, intake.fields)) refuse_to_lose(output, "columns");
+    if (intake.part == Intake::Part::all) continue;
+    if (!has_room_for(array, intake) ||
+        (intake.part == Intake::Part::chosen && !were_all_read(intake, intakes)))
+      refuse_to_lose(output, intake.format == Format::table ? "rows"
+                             : intake.format == Format::raw ? "bytes"
+                                                            : "elements");
   }
-  if (shorter && lost != "rows") return *shorter;
-  refuse_to_lose(output, lost);
+  return element;
 }
 
-void expect_whole_update(const Location& output, const Declared& array, const Location& old,
-                         const Readings& readings) {
-  const Format format = format_of(output);
-  if (format == Format::table) form_to_keep(output, array, old, readings);
-  if (format == Format::raw) expect_whole_raw_update(output, array, old, readings);
-  if (format != Format::npy && format != Format::hdf5) return;
-  Location replaced = old;
-  if (format == Format::hdf5) replaced.dataset = full_name(dataset_to_write(output, array));
-  const Element written = element_of(array.element);
-  const bool is_part = readings.contains(replaced.dataset + std::string(kPart)) &&
-                       !readings.contains(replaced.dataset);
-  if (format == Format::hdf5 && !is_part && !readings.contains(replaced.dataset)) return;
-  const std::optional<Description> held = describe_if_there(replaced);
-  if (!held) return;
-  const auto is_lost = [&](const std::string& name) {
-    return std::ranges::count(array.element.field_names, name) == 0;
-  };
-  const Element& element = held->element;
-  // Bytes that belong to no number are text, or may be.
-  const bool may_have_text = format == Format::npy && packed_bytes(element) < element.bytes;
-  const auto lacks_a_name = [&] {
-    return format == Format::npy ? has_other_fields(element, written)
-                                 : std::ranges::any_of(fields_of_dataset(replaced), is_lost);
-  };
-  if (element.is_record() &&
-      (may_have_text || element.fields.size() > written.fields.size() ||
-       ((format == Format::npy || !array.element.field_names.empty()) && lacks_a_name())))
-    refuse_to_lose(output, "columns");
-  if (is_part && volume(held->shape) * held->element.fields.size() >
-                     volume(array.shape) * written.fields.size())
-    refuse_to_lose(output, "elements");
+TableForm form_to_keep(const Location& output, const Declared& array,
+                       const std::optional<Location>& old, const Intakes& intakes) {
+  if (std::ranges::count(intakes, Format::table, &Intake::format) == 0 || !old || !open_old(*old))
+    return {array, separator_for(output)};
+  const std::optional<TableLayout> layout = layout_of_old(*old, intakes, array);
+  const std::optional<TableForm> form =
+      layout ? form_of_update(*old, *layout, array) : std::nullopt;
+  if (!form) refuse_to_lose(output, "columns");
+  return *form;
 }
 
 void expect_one_array_in_npz(const Location& output, const std::string& earlier) {

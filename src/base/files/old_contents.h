@@ -4,18 +4,14 @@
 #pragma once
 
 #include <optional>
-#include <set>
 
 #include "base/files/input_file.h"
+#include "base/files/intake.h"
 #include "base/files/location.h"
 #include "base/files/shapes.h"
 #include "base/files/table_update.h"
 
 namespace tessel::files {
-
-/// What followed the colon each time that the program read a file. For HDF5 that is the dataset.
-using Readings = std::set<std::string>;
-std::string reading_of(const Location& input, bool is_of_a_part);
 
 /// Nothing unless it is a regular file of at least that size, which may be read.
 std::optional<InputFile> open_old(const Location& old, std::int64_t least_bytes = 1);
@@ -23,13 +19,12 @@ std::optional<InputFile> open_old(const Location& old, std::int64_t least_bytes 
 /// Refuses a file of named arrays that the output cannot be added to, as from `numpy.savez`.
 void expect_no_other_arrays(const Location& output, const Location& old);
 
-/// For a file that the program has read. Refuses if it has columns or fields that the array lacks,
-/// or rows that were not read. Without `readings`, as before the work, only if that is sure.
-void expect_whole_update(const Location& output, const Declared& array, const Location& old,
-                         const Readings& readings = {});
-/// The same for a table, and gives the form that it keeps.
-TableForm form_to_keep(const Location& output, const Declared& array, const Location& old,
-                       const Readings& readings);
+/// For a file that the program has read. Refuses an array that lacks one of its fields, or has no
+/// room for what a reading left out. Returns its element, in which a tuple has the file's names.
+Type expect_whole_update(const Location& output, const Declared& array, const Intakes& intakes);
+/// Refuses one that lacks a table's column, and gives the form that the table keeps.
+TableForm form_to_keep(const Location& output, const Declared& array,
+                       const std::optional<Location>& old, const Intakes& intakes);
 
 /// `earlier` is the array that the job last wrote to that file, if that is known.
 void expect_one_array_in_npz(const Location& output, const std::string& earlier);

@@ -145,6 +145,10 @@ std::unique_ptr<DenseSource> open_raw(InputFile file, const RawLayout& layout,
     throw Malformed(fmt::format("expected {} bytes of {} for the shape {}, but found {}", needed,
                                 to_string(layout.number), to_string(outer), bytes));
 
+  if (const std::int64_t rest = layout.skipped + layout.trailing; rest > 0 && !outer.empty()) {
+    const std::int64_t row = volume(Shape{volume(std::span(outer).subspan(1)), item});
+    source->rows_left_out = 1 + (rest - 1) / std::max<std::int64_t>(1, row);
+  }
   source->shape = outer;
   source->shape.insert(source->shape.end(), inner.begin(), inner.end());
   source->strides = packed_strides(source->shape, layout.number.bytes, layout.is_column_major);

@@ -75,8 +75,8 @@ std::unique_ptr<ByteSource> plain_contents(InputFile file) {
       to_string(type)));
 }
 
-std::unique_ptr<Source> open_format(const Location& location, const Declared& array, Need need) {
-  const Format format = format_of_input(location);
+std::unique_ptr<Source> open_format(Format format, const Location& location, const Declared& array,
+                                    Need need) {
   if (!location.dataset.empty() && (format == Format::npy || format == Format::matrix_market))
     throw Malformed("a file of this format holds only one array, which has no name");
   // Real numbers are written back as values, so they must have been read as values.
@@ -124,6 +124,7 @@ class Rows : public BufferedSource {
  public:
   Rows(std::unique_ptr<Source> list, Type number)
       : list_(std::move(list)), number_(std::move(number)) {
+    format = list_->format;
     shape = list_->shape;
     element = element_of(number_);
   }
@@ -154,7 +155,9 @@ class Rows : public BufferedSource {
 
 std::unique_ptr<Source> open_source(const Location& location, const Declared& array,
                                     Need need = Need::values) {
-  std::unique_ptr<Source> source = open_format(location, array, need);
+  const Format format = format_of_input(location);
+  std::unique_ptr<Source> source = open_format(format, location, array, need);
+  source->format = format;
   if (array.element.fields.empty() || source->element.is_record() ||
       !dynamic_cast<SparseSource*>(source.get()))
     return source;
@@ -292,6 +295,17 @@ Reader::Reader(const Location& location, Declared array) : array_(std::move(arra
 }
 Reader::Reader(Reader&&) noexcept = default;
 Reader::~Reader() = default;
+
+Intake Reader::intake() const {
+  return intake_of(*opened_->source, opened_->location, array_, opened_->whole.shape);
+}
+
+Intake foresee_intake(const Location& location, const Declared& array) {
+  return naming(location, array, [&] {
+    return intake_of(*open_source(location, array, Need::shape), location,
+                     {.element = array.element}, {});
+  });
+}
 
 std::optional<std::int64_t> Reader::listed_entries() const {
   return opened_->sparse ? std::optional(opened_->sparse->entries) : std::nullopt;

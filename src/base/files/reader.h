@@ -13,6 +13,7 @@
 #include <string>
 
 #include "base/files/elements.h"
+#include "base/files/intake.h"
 #include "base/files/location.h"
 #include "base/files/shapes.h"
 
@@ -27,6 +28,7 @@ class Reader {
   ~Reader();
 
   const Declared& array() const { return array_; }
+  Intake intake() const;
 
   /// If the file lists entries, how many: a bound on the nonzeros, known without reading them.
   std::optional<std::int64_t> listed_entries() const;
@@ -57,7 +59,9 @@ class Reader {
 /// of `array.shape` is used, not its values.
 std::int64_t measure(const Location& location, const Declared& array, int dimension);
 
-class ByteSource;
+/// For a check before the work, when the array's extents are unknown. It tells only of the fields.
+Intake foresee_intake(const Location& location, const Declared& array);
+
 /// Shows `read` a file's bytes, through gzip if need be. It may throw Malformed.
 void read_text(const Location& location, const std::function<void(ByteSource&)>& read);
 

@@ -251,24 +251,34 @@ class SegySource : public StridedSource {
   bool has_walked_ = false;
 };
 
+/// How the traces answer to an array's dimensions.
+struct Arrangement {
+  Arrangement(const InputFile& file, const Traces& traces, const Declared& array,
+              const LinePlaces& places, bool has_samples) {
+    const std::size_t rank = array.shape.size() + (has_samples ? 0 : 1);
+    if (rank > 2 && traces.count > 0 && !traces.is_seismic_unix)
+      cube = places != kStandardPlaces ? cube_by(places, file, traces)
+             : file.loan()             ? file.loan()->cube_of_segy()
+                                       : cube_of_segy(file);
+    // As in `[Shots, Grid]`, each of two regions may have one dimension of the file.
+    if (array.factors.size() == 2 && has_samples && array.rows() == traces.count &&
+        array.columns() == traces.samples && array.shape.back() != traces.samples)
+      cube.clear();
+    shape = cube;
+    if (rank == 3 && !cube.empty() && cube[2] == 1) shape.pop_back();
+    if (cube.empty() && (rank != 1 || traces.count != 1)) shape = {traces.count};
+  }
+
+  Shape cube;   // As `geometry` gives it.
+  Shape shape;  // Without the samples.
+};
+
 std::unique_ptr<DenseSource> open_traces(InputFile file, const Traces& traces,
                                          const Declared& array, const std::string& choices) {
   const auto [trace_field, places] = SegyChoices(choices);
-  const std::size_t rank = array.shape.size() + !trace_field.empty();  // As if it had samples.
-  Shape cube;
-  if (rank > 2 && traces.count > 0 && !traces.is_seismic_unix)
-    cube = places != kStandardPlaces ? cube_by(places, file, traces)
-           : file.loan()             ? file.loan()->cube_of_segy()
-                                     : cube_of_segy(file);
-  // As in `[Shots, Grid]`, each of two regions may have one dimension of the file.
-  if (array.factors.size() == 2 && trace_field.empty() && array.rows() == traces.count &&
-      array.columns() == traces.samples && array.shape.back() != traces.samples)
-    cube.clear();
-
+  const auto [cube, shape] = Arrangement(file, traces, array, places, trace_field.empty());
   auto source = std::make_unique<SegySource>(traces, cube, places, std::move(file));
-  source->shape = cube;
-  if (rank == 3 && !cube.empty() && cube[2] == 1) source->shape.pop_back();
-  if (cube.empty() && (rank != 1 || traces.count != 1)) source->shape = {traces.count};
+  source->shape = shape;
   source->trace_rank = source->shape.size();
   source->strides = packed_strides(source->shape, traces.stride());
   if (!trace_field.empty()) {
@@ -353,6 +363,13 @@ std::unique_ptr<DenseSource> open_segy(InputFile file, const Declared& array,
                                        const std::string& choices) {
   const Traces traces(file);
   return open_traces(std::move(file), traces, array, choices);
+}
+
+Shape shape_of_segy(const InputFile& file, const Declared& array, const LinePlaces& places) {
+  const Traces traces(file);
+  Shape shape = Arrangement(file, traces, array, places, /*has_samples=*/true).shape;
+  shape.push_back(traces.samples);
+  return shape;
 }
 
 std::unique_ptr<DenseSource> open_seismic_unix(InputFile file, const Declared& array,

@@ -1,6 +1,7 @@
 // SEG-Y, through segyio. A file is traces x samples, or a cube if its trace headers make one.
 #pragma once
 
+#include "base/files/segy_headers.h"
 #include "base/files/source.h"
 
 namespace tessel::files {
@@ -30,6 +31,9 @@ Shape cube_of_segy(const InputFile& file);
 /// the samples. `choices` are SegyChoices.
 std::unique_ptr<DenseSource> open_segy(InputFile file, const Declared& array,
                                        const std::string& choices = "");
+
+/// The shape that it would give, with the line numbers there.
+Shape shape_of_segy(const InputFile& file, const Declared& array, const LinePlaces& places);
 
 /// Seismic Unix has SEG-Y's traces without the file's headers: float32, in either byte order, and
 /// never a cube.

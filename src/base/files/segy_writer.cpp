@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/errors.h"
+#include "base/files/matching.h"
 #include "base/files/raw.h"
 #include "base/files/segy.h"
 #include "base/scanner.h"
@@ -79,6 +80,26 @@ struct Title {
 void set_short(char* header, int byte, int value, bool big_endian) {
   header[byte - big_endian] = char(value >> 8);
   header[byte - !big_endian] = char(value);
+}
+
+void expect_to_fit(const Declared& array, const InputFile& old, const Intakes& intakes) {
+  std::vector<LinePlaces> places{kStandardPlaces};
+  for (const Intake& intake : intakes)
+    if (intake.format == Format::segy) places.push_back(SegyChoices(intake.options).lines);
+  Source held;
+  held.element = element_of(array.element);
+  for (const LinePlaces& lines : places) {
+    held.shape = shape_of_segy(old, array, lines);
+    try {
+      return void(match_source(held, array));
+    } catch (const Malformed&) {
+      continue;
+    }
+  }
+  throw Malformed(fmt::format(
+      "its headers describe the shape {}, and would be lost or wrong with this array's {}. Write "
+      "to another file, or remove that one",
+      to_string(held.shape), to_string(array.shape)));
 }
 
 }  // namespace
@@ -208,30 +229,24 @@ bool SegyWriter::keeps_headers_of(const InputFile& old) const {
 }
 
 void SegyWriter::copy_under_headers(const FileDescriptor& draft, const InputFile& old,
-                                    const FileDescriptor& out, bool was_read) const {
+                                    const FileDescriptor& out, const Intakes& intakes) const {
   const SegyTraces held(old);
-  Shape shape = array_.shape.size() > 2 ? cube_of_segy(old) : Shape();
-  if (!shape.empty() && shape[2] == 1 && array_.shape.size() == 3) shape.pop_back();
-  // A program that has read the file may have found its line numbers in other bytes.
-  const bool is_by_traces =
-      array_.shape.size() < 3 || (was_read && (shape.empty() || shape[0] == 1 || shape[1] == 1));
-  if (is_by_traces || shape.empty()) shape = {held.count};
-  shape.push_back(held.samples);
-  if (shape != (is_by_traces ? Shape{traces_, samples_} : array_.shape))
-    throw Malformed(fmt::format(
-        "its headers describe the shape {}, and would be lost or wrong with this array's {}. Write "
-        "to another file, or remove that one",
-        to_string(shape), to_string(array_.shape)));
-
+  expect_to_fit(array_, old, intakes);
   const bool big_endian = held.sample.big_endian;
   std::string bytes = bytes_at(old, 0, held.start);
   set_short(bytes.data(), SEGY_BIN_FORMAT, format_, big_endian);
   if (interval_ != 0) set_short(bytes.data(), SEGY_BIN_INTERVAL, interval_, big_endian);
-  for (std::int64_t trace = 0; trace < traces_; ++trace) {
+  for (std::int64_t trace = 0; trace < held.count; ++trace) {
     std::string header = bytes_at(old, held.start + trace * held.stride(), held.header_bytes());
     if (interval_ != 0) set_short(header.data(), SEGY_TR_SAMPLE_INTER, interval_, big_endian);
-    std::string samples =
-        bytes_at(draft, trace_offset(trace) + SEGY_TRACE_HEADER_SIZE, 4 * samples_);
+    std::string samples;  // The array may cut a trace into rows.
+    for (std::int64_t at = trace * held.samples, end = at + held.samples; at < end;) {
+      const std::int64_t count = std::min(end - at, samples_ - at % samples_);
+      samples += bytes_at(
+          draft, trace_offset(at / samples_) + SEGY_TRACE_HEADER_SIZE + 4 * (at % samples_),
+          4 * count);
+      at += count;
+    }
     if (!big_endian) reverse_bytes({.bytes = 4}, std::as_writable_bytes(std::span(samples)));
     bytes += header + samples;
     if (bytes.size() >> 20) out.write(std::exchange(bytes, {}));

@@ -2,7 +2,7 @@
 // shape. If it replaces a file whose headers say more, a last pass puts its samples under those.
 #pragma once
 
-#include "base/files/source.h"
+#include "base/files/intake.h"
 
 namespace tessel::files {
 
@@ -23,10 +23,10 @@ class SegyWriter {
   static bool has_others_headers(const InputFile& file);
   /// Also if they are plain, and state the sample interval of an array of this shape.
   bool keeps_headers_of(const InputFile& old) const;
-  /// Of `old`, only the samples and their format change. Throws Malformed if the array does not
-  /// fit.
+  /// Of `old`, only the samples and their format change. Throws Malformed unless the array
+  /// could be read from it, with the line numbers at the standard's bytes or at a reading's.
   void copy_under_headers(const FileDescriptor& draft, const InputFile& old,
-                          const FileDescriptor& out, bool was_read) const;
+                          const FileDescriptor& out, const Intakes& intakes) const;
 
  private:
   std::int64_t trace_offset(std::int64_t trace) const;

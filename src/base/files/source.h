@@ -18,6 +18,7 @@ namespace tessel::files {
 class Source {
  public:
   virtual ~Source() = default;
+  Format format = Format::memory;  // The Reader sets this.
   Shape shape;
   Element element;
   /// How many more rows the file has than `shape`, since the path's options chose among them.

@@ -60,6 +60,23 @@ bool take_notes(ByteSource& contents, const TableLayout& layout,
   return true;
 }
 
+std::optional<TableLayout> layout_for(const Location& old, const Intake& intake) try {
+  std::string options = intake.options;
+  const auto survey = [&] {
+    std::optional<InputFile> file = open_old(old);
+    if (!file) throw Malformed("it has gone");
+    return layout_of_table(contents_of(std::move(*file)), options, intake.element);
+  };
+  TableLayout layout = survey();
+  for (const TableLayout::Column& column : layout.columns)
+    if (!column.patterns.empty()) options += "," + column.name + "=*";
+  if (layout.chooses_rows()) layout = survey();
+  layout.has_commas |= options.find("decimal=comma") != std::string::npos;
+  return layout;
+} catch (const Malformed&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
 TableForm::TableForm(const Declared& array, char separator) : separator(separator) {
@@ -71,26 +88,16 @@ TableForm::TableForm(const Declared& array, char separator) : separator(separato
   if (!array.element.field_names.empty()) notes.emplace(0, header);
 }
 
-std::optional<TableLayout> layout_of_old(const Location& old, const std::string& choices,
+std::optional<TableLayout> layout_of_old(const Location& old, Intakes intakes,
                                          const Declared& array) {
-  // The array may have gained fields since it was read.
-  const Type number{Type::Kind::f64};
-  std::vector<Type> types{array.element};
-  for (const std::string& name : array.element.field_names)
-    types.push_back({.kind = array.element.kind, .fields = {number}, .field_names = {name}});
-  types.push_back(number);
-  for (const Type& type : types) {
-    try {
-      std::optional<InputFile> file = open_old(old);
-      if (!file) break;
-      TableLayout layout = layout_of_table(contents_of(std::move(*file)), choices, type);
-      layout.has_commas |= choices.find("decimal=comma") != std::string::npos;
-      return layout;
-    } catch (const Malformed&) {
-      continue;
-    }
+  // Where writes are published at once, the table may be this array's already.
+  intakes.push_back({.format = Format::table, .element = array.element});
+  std::optional<TableLayout> found;
+  for (const Intake& intake : intakes) {
+    if (found && (!found->header.empty() || &intake == &intakes.back())) break;
+    if (std::optional<TableLayout> layout = layout_for(old, intake)) found = std::move(layout);
   }
-  return std::nullopt;
+  return found;
 }
 
 std::optional<TableForm> form_of_update(const Location& old, const TableLayout& layout,
@@ -117,7 +124,9 @@ std::optional<TableForm> form_of_update(const Location& old, const TableLayout& 
   } else {
     const std::size_t width = form.order.size() * array.columns();
     const bool is_vector = layout.rows == 1 && array.shape == Shape{std::int64_t(layout.width)};
-    if (layout.rows > 0 && width < layout.width && !is_vector) return std::nullopt;
+    if (layout.rows > 0 &&
+        ((width < layout.width && !is_vector) || layout.stated.has_row_names == true))
+      return std::nullopt;
     // A line above the rows may be a header, which would no longer fit.
     for (auto& [row, line] : notes)
       if ((width != layout.width || !form.notes.empty()) && !is_blank(line) && !is_comment(line))

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/files/intake.h"
 #include "base/files/table_layout.h"
 
 namespace tessel::files {
@@ -19,8 +20,9 @@ struct TableForm {
   std::map<std::int64_t, std::string> remarks;     // By the row that they end.
 };
 
-/// As a reading with those `choices` found it. Nothing if it has none of the array's columns.
-std::optional<TableLayout> layout_of_old(const Location& old, const std::string& choices,
+/// As one of those readings found it, but with all its rows. One that took columns by their names
+/// comes first. Nothing if the table has since been replaced by another that none of them fits.
+std::optional<TableLayout> layout_of_old(const Location& old, Intakes intakes,
                                          const Declared& array);
 
 /// The old table's columns in their order, then any new ones, and every line that is no row.

@@ -9,6 +9,19 @@
 #include "base/files/lender.h"
 
 namespace tessel::files {
+namespace {
+
+/// Where a name is no link itself, only a link among its groups can give it another.
+std::vector<std::string> keys_that_end_as(const std::string& name, const auto& datasets) {
+  std::vector<std::string> names;
+  for (const auto& [dataset, value] : datasets)
+    if (name.empty() ? dataset.empty()
+                     : dataset.ends_with(std::string_view(name).substr(name.rfind('/'))))
+      names.push_back(dataset);
+  return names;
+}
+
+}  // namespace
 
 std::string full_name(const std::string& dataset) {
   return (std::filesystem::path("/") / dataset).lexically_normal();
@@ -18,24 +31,104 @@ std::string part_written(const Location& output) {
   return format_of(output) == Format::hdf5 ? full_name(output.meant_dataset()) : "";
 }
 
-void WriteTable::add(const std::string& path, const std::string& part, std::int64_t number) {
-  files_[entry_of_(path)][part] = number;
+void WriteTable::add(const std::string& path, const std::string& part, Write write) {
+  files_[entry_of_(path)].written[part] = std::move(write);
+}
+
+bool WriteTable::add(const std::string& path, const Intake& intake) {
+  if (intake.format == Format::segy) segy_options_.insert(intake.options);
+  Intakes& known = files_[entry_of_(path)].read[intake.dataset];
+  const auto same = std::ranges::find_if(known, [&](const Intake& other) {
+    return other.options == intake.options && other.part == intake.part &&
+           other.element == intake.element && other.is_own == intake.is_own;
+  });
+  if (same != known.end()) return std::exchange(*same, intake) != intake;
+  known.push_back(intake);
+  return true;
+}
+
+WriteTable::File WriteTable::File::under(File later) const {
+  std::int64_t highest = 0;
+  for (const auto& [part, write] : written) highest = std::max(highest, write.number);
+  for (const auto& [part, write] : written)
+    later.written.emplace(part, Write{write.number - highest - 1, write.pending});
+  for (const auto& [part, intakes] : read)
+    later.read[part].insert(later.read[part].begin(), intakes.begin(), intakes.end());
+  later.segy_options.insert(segy_options.begin(), segy_options.end());
+  return later;
+}
+
+WriteTable::File WriteTable::file(const std::string& path) const {
+  const auto known = files_.find(entry_of_(path));
+  File file = known == files_.end() ? File() : known->second;
+  file.segy_options = segy_options_;
+  return file;
+}
+
+void WriteTable::set(const std::string& path, File file) {
+  segy_options_.merge(file.segy_options);
+  files_[entry_of_(path)] = std::move(file);
+}
+
+Intakes WriteTable::intakes_for(const Location& output) const {
+  Intakes intakes;
+  if (const auto file = files_.find(entry_of_(output.path)); file != files_.end()) {
+    const auto& read = file->second.read;
+    const std::string part = part_written(output);
+    for (const std::string& name : names_for({output.path, part}, keys_that_end_as(part, read)))
+      intakes.insert(intakes.end(), read.at(name).begin(), read.at(name).end());
+  }
+  if (std::ranges::all_of(intakes, &Intake::is_own)) intakes.clear();
+  // It may be a copy of an input, with its line numbers in the same bytes.
+  if (format_of(output) == Format::segy)
+    for (const std::string& options : segy_options_)
+      intakes.push_back({.format = Format::segy, .options = options});
+  return intakes;
+}
+
+Shape WriteTable::grown_shape(const Location& location, std::int64_t after,
+                              std::int64_t last) const {
+  const Datasets* const written = find(location.path);
+  if (!written) return {};
+  const std::string name = full_name(location.meant_dataset());
+  std::map<std::string, Shape> others;
+  for (const auto& [dataset, write] : *written)
+    if (dataset != name && !write.pending.empty() && after < write.number && write.number <= last)
+      others[dataset] = write.pending;
+  if (others.empty() || !is_there(location.path)) return {};
+  return files::grown_shape(with_loan(location), std::move(others));
+}
+
+bool WriteTable::has_changed(const Location& location, std::int64_t after,
+                             std::int64_t last) const {
+  const std::int64_t write = last_write_to(location);
+  return (after < write && write <= last) || !grown_shape(location, after, last).empty();
+}
+
+Location WriteTable::with_loan(Location location) const {
+  if (lender_ && !status_if_present(location.path) && is_there(location.path))
+    location.loan = lender_->open(location, lender_->stamp_of(location.path).bytes);
+  return location;
 }
 
 const WriteTable::Datasets* WriteTable::find(const std::string& path) const {
   const auto file = files_.empty() ? files_.end() : files_.find(entry_of_(path));
-  return file == files_.end() ? nullptr : &file->second;
+  return file == files_.end() || file->second.written.empty() ? nullptr : &file->second.written;
 }
 
 bool WriteTable::is_there(const std::string& path) const {
   return status_if_present(path) || (lender_ && lender_->stamp_of(path).value != 0);
 }
 
-std::vector<std::string> WriteTable::aliases(const Location& location,
-                                             std::vector<std::string> names) const {
-  if (names.empty() || !is_there(location.path)) return {};
-  if (status_if_present(location.path)) return aliases_among(location, std::move(names));
-  return lender_->aliases_among(location, std::move(names));
+/// As `aliases_among`, whether or not the file is there.
+std::vector<std::string> WriteTable::names_for(const Location& location,
+                                               std::vector<std::string> names) const {
+  const std::vector<std::string> itself(std::ranges::count(names, location.dataset),
+                                        location.dataset);
+  if (names == itself || !is_there(location.path)) return itself;
+  names = status_if_present(location.path) ? aliases_among(location, std::move(names))
+                                           : lender_->aliases_among(location, std::move(names));
+  return names.empty() ? itself : names;
 }
 
 /// In the file as it lies there, which may lack any of the writes. Empty if there is none.
@@ -50,20 +143,17 @@ std::string WriteTable::dataset_found_at(const Location& location) const {
 std::optional<WriteTable::Meant> WriteTable::find_named(Location location) const {
   const Datasets* const written = find(location.path);
   if (!written) return std::nullopt;
-  if (written->contains("")) return Meant{Meant::Kind::named, location, written->at("")};
+  if (written->contains("")) return Meant{Meant::Kind::named, location, written->at("").number};
   const std::string name = full_name(location.meant_dataset());
-  // Only a link among its groups gives a dataset another name by which it can be replaced.
-  std::vector<std::string> names;
-  for (const std::string ending = name.substr(name.rfind('/'));
-       const auto& [dataset, number] : *written)
-    if (dataset != name && dataset.ends_with(ending)) names.push_back(dataset);
-  names = aliases({location.path, name}, std::move(names));
-  if (written->contains(name)) names.push_back(name);
+  const auto all = std::views::keys(*written);
+  const std::vector<std::string> names = names_for(
+      {location.path, name}, written->contains(name) ? keys_that_end_as(name, *written)
+                                                     : std::vector(all.begin(), all.end()));
   if (names.empty()) return std::nullopt;
   const std::string last =
-      std::ranges::max(names, {}, [&](const std::string& one) { return written->at(one); });
+      std::ranges::max(names, {}, [&](const std::string& one) { return written->at(one).number; });
   location.name_dataset(last);
-  return Meant{Meant::Kind::named, location, written->at(last)};
+  return Meant{Meant::Kind::named, location, written->at(last).number};
 }
 
 std::int64_t WriteTable::last_write_to(const Location& location) const {
@@ -81,10 +171,10 @@ WriteTable::Meant WriteTable::meant_by(const Location& as_output, const Location
 
   const std::string in_input = dataset_found_at(as_input);
   const bool may_stand_in = as_output.named_dataset().empty() && as_output.is_own_file;
-  if (const auto& [dataset, number] = *written->begin();
+  if (const auto& [dataset, write] = *written->begin();
       may_stand_in && written->size() == 1 && (in_input.empty() || in_input == dataset) &&
       (!is_there(as_output.path) || dataset_found_at(as_output) == dataset)) {
-    Meant lone{Meant::Kind::lone, as_output, number};
+    Meant lone{Meant::Kind::lone, as_output, write.number};
     lone.location.name_dataset(dataset);
     return lone;
   }

@@ -1,11 +1,14 @@
-// The one answer to "has the program written what this path names?". A job, each member of an
-// `each` and the interpreter keep such a table. A member's lies over its job's.
+// The one record of what the program has written to, and read from, each real file and dataset. A
+// job, each member of an `each` and the interpreter keep such a table. A member's lies over its
+// job's.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <set>
 
+#include "base/files/intake.h"
 #include "base/files/location.h"
 #include "base/files/paths.h"
 
@@ -20,7 +23,21 @@ std::string part_written(const Location& output);
 
 class WriteTable {
  public:
-  using Datasets = std::map<std::string, std::int64_t>;  // The last write of each `part_written`.
+  struct Write {
+    std::int64_t number = 0;
+    Shape pending;  // Of a dataset that is not in the user's file yet.
+    TESSEL_FIELDS(number, pending)
+  };
+  using Datasets = std::map<std::string, Write>;  // The last write of each `part_written`.
+  struct File {
+    Datasets written;
+    std::map<std::string, Intakes> read;  // By `Intake::dataset`.
+    std::set<std::string> segy_options;   // Of all the program's readings. Only `file` sets this.
+    TESSEL_FIELDS(written, read, segy_options)
+
+    /// This one's writes keep their order, and get negative numbers.
+    File under(File later) const;
+  };
   using EntryOf = std::function<std::string(const std::string& path)>;
 
   /// What a reading would find if every write were in place.
@@ -41,8 +58,25 @@ class WriteTable {
       : lender_(lender), entry_of_(std::move(entry)) {}
 
   /// Writes are numbered from 1.
-  void add(const std::string& path, const std::string& part, std::int64_t number);
+  void add(const std::string& path, const std::string& part, Write write);
+  /// Returns whether the table has changed.
+  bool add(const std::string& path, const Intake& intake);
+  void forget_intakes(const std::string& path) { files_[entry_of_(path)].read.clear(); }
   void clear() { files_.clear(); }
+
+  /// For laying one table over another.
+  File file(const std::string& path) const;
+  void set(const std::string& path, File file);
+
+  /// The readings that a write there must respect. None if the program read only its own values.
+  Intakes intakes_for(const Location& output) const;
+  /// For `Location::grown`: what the pending writes after the one number, up to the other, make of
+  /// it.
+  Shape grown_shape(const Location& location, std::int64_t after = INT64_MIN,
+                    std::int64_t last = INT64_MAX) const;
+  /// Whether one of those writes has changed what a reading there finds.
+  bool has_changed(const Location& location, std::int64_t after, std::int64_t last) const;
+  Location with_loan(Location location) const;
 
   /// Null if the file has not been written to.
   const Datasets* find(const std::string& path) const;
@@ -56,12 +90,14 @@ class WriteTable {
  private:
   std::optional<Meant> find_named(Location location) const;
   bool is_there(const std::string& path) const;
-  std::vector<std::string> aliases(const Location& location, std::vector<std::string> names) const;
+  std::vector<std::string> names_for(const Location& location,
+                                     std::vector<std::string> names) const;
   std::string dataset_found_at(const Location& location) const;
 
   Lender* lender_;
   EntryOf entry_of_;
-  std::map<std::string, Datasets> files_;  // By entry.
+  std::map<std::string, File> files_;   // By entry.
+  std::set<std::string> segy_options_;  // Of all readings.
 };
 
 }  // namespace tessel::files

@@ -93,8 +93,7 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
   naming(location_, [&] {
     expect_writable(location_, array_);
     if (options_.old) expect_no_other_arrays(location_, *options_.old);
-    if (options_.old && !options_.readings.empty())
-      expect_whole_update(location_, array_, *options_.old, options_.readings);
+    array_.element = expect_whole_update(location_, array_, options_.intakes);
     file_ = std::make_unique<Temporary>(options_.instead, temporary_options(location_, options_));
     address_.data_offset = start_file(*file_, location_, array_, options_);
   });
@@ -121,7 +120,7 @@ bool Draft::publish_with_old_contents() {
   Temporary finished(options_.instead, temporary_options(location_, options_));
   naming(location_, [&] {
     segy.copy_under_headers(open_draft(file_->path(), O_RDONLY), *old, finished.file(),
-                            !options_.readings.empty());
+                            options_.intakes);
   });
   finished.publish();
   return true;
@@ -135,15 +134,13 @@ void Draft::publish() {
   if (!lists_entries(format) && format != Format::table) return file_->publish();
   const FileDescriptor entries = open_draft(file_->path(), O_RDONLY);
   Temporary finished(options_.instead, temporary_options(location_, options_));
-  const std::optional<Location> old = options_.readings.empty() ? std::nullopt : options_.old;
+  const std::optional<Location> old = options_.intakes.empty() ? std::nullopt : options_.old;
   const auto copy_matrix = [&](ByteSource* updated) {
     SparseDraft(array_, address_.entries).copy_to_matrix_market(entries, finished.file(), updated);
   };
   if (format == Format::table)
-    copy_to_table(array_,
-                  old ? form_to_keep(location_, array_, *old, options_.readings)
-                      : TableForm(array_, separator_for(location_)),
-                  entries, finished.file());
+    copy_to_table(array_, form_to_keep(location_, array_, old, options_.intakes), entries,
+                  finished.file());
   else if (format == Format::npz)
     SparseDraft(array_, address_.entries).copy_to_npz(path_to(entries), finished.path());
   else if (old && open_old(*old) && format_of_input(*old) == format)

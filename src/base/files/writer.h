@@ -12,11 +12,11 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "base/file.h"
 #include "base/files/elements.h"
+#include "base/files/intake.h"
 #include "base/files/location.h"
 #include "base/files/shapes.h"
 
@@ -48,7 +48,7 @@ struct DraftOptions {
   /// The file that the output will replace or be added to, if it can be seen from here. It need not
   /// exist. What it holds beside the array is kept, or the draft is refused (old_contents.h).
   std::optional<Location> old;
-  std::set<std::string> readings;  // The program's, of that file (`reading_of`).
+  Intakes intakes;            // From `WriteTable::intakes_for`.
   bool is_read_back = false;  // The program may read this draft in place of the published file.
 };
 

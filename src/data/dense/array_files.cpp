@@ -125,10 +125,12 @@ std::int64_t ArrayFiles::measure(const files::Location& location, const files::D
   return extent;
 }
 
-void ArrayFiles::read(const files::Location& location, const files::Declared& declared,
-                      Array& array) {
+files::Intake ArrayFiles::read(const files::Location& location, const files::Declared& declared,
+                               Array& array) {
+  files::Intake intake;
   together(team_, [&] {
     files::Reader reader(location, declared);
+    intake = reader.intake();
     // A sparse file's damage may lie in entries that no tile would look at.
     if (reader.listed_entries())
       reader.read_entries({team_.rank(), team_.size()}, [](const files::Entries&) {});
@@ -136,6 +138,7 @@ void ArrayFiles::read(const files::Location& location, const files::Declared& de
   });
   test_checksums(location);
   array.mark_written();
+  return intake;
 }
 
 void ArrayFiles::test_checksums(const files::Location& location) {

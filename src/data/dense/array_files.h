@@ -82,7 +82,8 @@ class ArrayFiles {
                        int dimension);
 
   /// Fills every tile, and marks the array written.
-  void read(const files::Location& location, const files::Declared& declared, Array& array);
+  files::Intake read(const files::Location& location, const files::Declared& declared,
+                     Array& array);
 
   /// Tests the file's checksums. `read` and `measure` call this; so must whatever else reads a
   /// file. It is cheap for a file that was seen before, and whose dates are the same.

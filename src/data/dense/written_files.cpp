@@ -46,6 +46,7 @@ void WrittenFiles::restore(Inputs inputs, const std::vector<std::string>& pages,
   for (const auto& [path, identity] : inputs.identities) inputs_.identities[moved(path)] = identity;
   for (const std::string& path : inputs.paths) inputs_.paths.insert(moved(path));
   for (const std::string& path : inputs_.paths) read_.insert(entry_of(path));
+  for (const auto& [path, intake] : inputs.intakes) note_intake(moved(path), intake);
   for (const std::string& page : pages)
     std::ranges::move(encoding::decode<std::vector<job::Output>>(page).value(),
                       std::back_inserter(list_));
@@ -82,7 +83,10 @@ void WrittenFiles::index(std::size_t place) {
   File& file = files_[entry_of(write.file.path)];
   file.path = write.file.path;
   file.latest[write.dataset] = place;
-  table_.add(write.file.path, write.dataset, write.number);
+  const bool is_pending = write.waits && !write.dataset.empty();
+  table_.add(
+      write.file.path, write.dataset,
+      {write.number, is_pending ? files::shape_of_dataset(write.placement) : files::Shape()});
   file.waits |= write.waits;
   if (!write.base.empty()) file.base = write.base;
   writes_ = std::max(writes_, write.number);
@@ -110,6 +114,7 @@ void WrittenFiles::identify_if_lent(const std::string& path) {
     for (const job::Output& write : list_) identify(write.file.path);
     files_.clear();
     table_.clear();
+    for (const auto& [read, intake] : inputs_.intakes) table_.add(read, intake);
     for (std::size_t place = 0; place < list_.size(); ++place) index(place);
   }
   identify(path);
@@ -135,14 +140,9 @@ files::WriteTable::Meant WrittenFiles::meant_by(const files::Location& as_output
   // A resident job's caller may have removed what it wrote.
   if (is_resident_ && files::stamp_of(as_output.path).value == 0) return {.location = as_input};
   if (!has_written(as_output.path) && !has_written(as_input.path)) identify_if_lent(as_input.path);
-  const files::WriteTable::Meant meant = table_.meant_by(as_output, as_input);
+  files::WriteTable::Meant meant = table_.meant_by(as_output, as_input);
   table_.expect_found(meant);
-  if (meant.write == 0 && !is_resident_ && has_written(as_input.path)) {
-    std::vector<std::string> placements;
-    for (const auto& [dataset, place] : files_.at(entry_of(as_input.path)).latest)
-      placements.push_back(list_[place].placement);
-    files::expect_same_length(with_loan(as_input), placements);
-  }
+  meant.location.grown = table_.grown_shape(meant.location);
   return meant;
 }
 
@@ -207,10 +207,24 @@ std::uint64_t WrittenFiles::stamp_for_publisher(const files::Location& location)
   return status ? files::lasting_stamp(*status) : 0;
 }
 
-void WrittenFiles::note_input(const files::Location& location, bool is_of_a_part) {
+/// What a resident job has read of a file counts only until its caller changes that.
+bool WrittenFiles::forget_if_replaced(const std::string& path) {
+  if (!is_resident_) return false;
+  const std::uint64_t stamp = stamp_for_publisher({path});
+  if (std::exchange(left_as_[entry_of(path)], stamp) == stamp) return false;
+  table_.forget_intakes(path);
+  return true;
+}
+
+void WrittenFiles::note_intake(const std::string& path, files::Intake intake) {
+  if (forget_if_replaced(path)) intake.is_own = false;
+  if (table_.add(path, intake) && !is_resident_)
+    inputs_.intakes.emplace_back(path, std::move(intake));
+}
+
+void WrittenFiles::note_input(const files::Location& location) {
   const std::string entry = entry_of(location.path);
   read_.insert(entry);
-  inputs_.stamps[{entry, ":" + files::reading_of(location, is_of_a_part)}] = 0;
   if (is_resident_) return;
   if (const std::uint64_t stamp = host_.saves() ? 0 : stamp_for_publisher(location))
     inputs_.stamps[{entry, ""}] =
@@ -292,28 +306,14 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
     if (!file && !write_.dataset.empty() && read_.contains(entry)) write_.base = deliver_base();
   }
   if (file) write_.base = file->base;
+  forget_if_replaced(location.path);
   // On one machine only the publisher's sync matters.
   return {.instead = path_,
           .durability = host_.outlet() && is_shared() ? Durability::synced : Durability::cached,
           .placement = &write_.placement,
           .old = old_file(entry),
-          .readings = readings_of(entry),
+          .intakes = table_.intakes_for(location),
           .is_read_back = write_.is_kept};
-}
-
-std::set<std::string> WrittenFiles::readings_of(const std::string& entry) const {
-  std::set<std::string> readings;
-  for (auto key = inputs_.stamps.lower_bound({entry, ":"});
-       key != inputs_.stamps.end() && key->first.first == entry; ++key)
-    readings.insert(key->first.second.substr(1));
-  if (readings.empty() && read_.contains(entry)) readings.emplace();  // The project has moved.
-  return readings;
-}
-
-files::Location WrittenFiles::with_loan(files::Location location) const {
-  if (is_lent(location.path))
-    location.loan = host_.lender()->open(location, host_.lender()->stamp_of(location.path).bytes);
-  return location;
 }
 
 /// What the current write replaces, if that can be seen from here.
@@ -322,7 +322,7 @@ std::optional<files::Location> WrittenFiles::old_file(const std::string& entry) 
   const bool is_own = files_.contains(entry) && !write_.waits && !is_resident_;
   if (is_own && files::format_of(old) != files::Format::segy) return std::nullopt;
   if (!is_shared() && !read_.contains(entry) && !write_.is_kept) return std::nullopt;
-  return is_shared() ? old : with_loan(old);
+  return is_shared() ? old : table_.with_loan(old);
 }
 
 /// The submitter need not have a copy of an input, but its other datasets must be kept.
@@ -374,6 +374,7 @@ void WrittenFiles::record_write(bool is_delivered) {
   index(place);
   stamps_.erase(write_.series);
   host_.wrote({write_});
+  if (is_resident_) left_as_[entry_of(write_.file.path)] = stamp_for_publisher({write_.file.path});
   if (!obsolete.empty() && is_shared()) unlink(fs::path(path_).replace_filename(obsolete).c_str());
   folder_.reset();
 }

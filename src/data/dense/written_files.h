@@ -38,9 +38,17 @@ class WrittenFiles {
     std::map<std::string, std::uint64_t> identities;
     std::map<std::uint64_t, std::string> first_paths;
     /// For `job::Output::input_stamp`, by `entry_of` and dataset: others may change the rest of an
-    /// HDF5 file. A key whose dataset is a colon and a `files::reading_of` only notes that reading.
+    /// HDF5 file.
     std::map<std::pair<std::string, std::string>, std::uint64_t> stamps;
-    TESSEL_FIELDS(paths, identities, first_paths, stamps)
+    std::vector<std::pair<std::string, files::Intake>> intakes;  // With their paths, in order.
+
+    void serialize(auto& archive) {
+      archive(paths, identities, first_paths, stamps);
+      // A checkpoint of 0.2.0, which `tessel export` reads, ends here.
+      if constexpr (requires { archive.rest; })
+        if (archive.rest.empty()) return;
+      archive(intakes);
+    }
   };
   /// A stretch of the list. Its version changes with its bytes, so a save stores only new ones.
   struct Page {
@@ -72,13 +80,15 @@ class WrittenFiles {
   std::int64_t last_write_to(const files::Location& location) const {
     return table_.last_write_to(location);
   }
+  const files::WriteTable& table() const { return table_; }
   /// As in WriteTable, but it throws for a dataset that is missing.
   files::WriteTable::Meant meant_by(const files::Location& as_output,
                                     const files::Location& as_input);
   /// Where to read such a write, until `end_read`.
   files::Location begin_read(const files::WriteTable::Meant& meant);
   void end_read() { folder_.reset(); }
-  void note_input(const files::Location& location, bool is_of_a_part = false);
+  void note_input(const files::Location& location);
+  void note_intake(const std::string& path, files::Intake intake);
 
   /// These go round each write.
   /// A replay might make this write as many as `leeway` iterations later.
@@ -113,8 +123,7 @@ class WrittenFiles {
   std::string entry_of(const std::string& path) const;
   void follow_links();
   std::uint64_t stamp_for_publisher(const files::Location& location) const;
-  std::set<std::string> readings_of(const std::string& entry) const;
-  files::Location with_loan(files::Location location) const;
+  bool forget_if_replaced(const std::string& path);
   std::string deliver_base();
   void record_write(bool is_delivered);
   void index(std::size_t place);
@@ -139,6 +148,7 @@ class WrittenFiles {
   // By `entry_of`.
   std::map<std::string, File> files_;
   std::set<std::string> read_;
+  std::map<std::string, std::uint64_t> left_as_;  // In a resident job, its stamp after each use.
 
   std::map<std::string, files::Location> hdf5_inputs_;  // By their text.
   std::vector<std::string> unfollowed_;                 // Those whose links are not known.

@@ -18,7 +18,7 @@ void append_batch(const files::Entries& batch, EntryList& list) {
 
 std::optional<Sorted> read_entries(collectives::Team& team, const files::Location& location,
                                    const files::Declared& declared, const dense::Region& region,
-                                   Storage storage) {
+                                   Storage storage, files::Intake* intake) {
   const Shape shape{region, declared.row_rank()};
   const files::Share share{team.rank(), team.size()};
   const bool only_if_sparse = storage == Storage::automatic;
@@ -26,6 +26,7 @@ std::optional<Sorted> read_entries(collectives::Team& team, const files::Locatio
   std::int64_t expected = 0;
   dense::together(team, [&] {
     reader.emplace(location, declared);
+    if (intake) *intake = reader->intake();
     if (const std::optional<std::int64_t> listed = reader->listed_entries())
       expected = share.end(*listed) - share.begin(*listed);
     else if (only_if_sparse)

@@ -59,7 +59,7 @@ void Interpreter::run_members(const tree::Loop& loop) {
 }
 
 void Interpreter::note_write(const files::Location& location) {
-  table_.add(location.path, files::part_written(location), ++writes_);
+  table_.add(location.path, files::part_written(location), {++writes_});
   written_.add(location.path, writes_);
 }
 

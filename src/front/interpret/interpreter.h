@@ -163,9 +163,8 @@ class Interpreter {
   };
   std::vector<Writes> members_writes_;
   files::WriteTable table_;
-  std::map<std::string, std::set<std::string>>
-      read_;                                     // The inputs' readings, by `files::entry_of`.
-  std::map<std::string, std::string> matrices_;  // The array in each .npz file, likewise.
+  std::map<std::string, std::string>
+      matrices_;  // The array in each .npz file, by `files::entry_of`.
   std::int64_t writes_ = 0;
 
   files::WrittenNames written_{settings_.output_directory, settings_.input_directory};

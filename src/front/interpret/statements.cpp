@@ -173,9 +173,6 @@ files::Location Interpreter::input_location(const tree::File& file) {
       table_.meant_by(from(settings_.output_directory), from(settings_.input_directory));
   table_.expect_found(meant);
   refuse_other_members_file(meant.location);
-  if (meant.write == 0)
-    read_[files::entry_of(meant.location.path)].insert(
-        files::reading_of(meant.location, !file.start.empty()));
   return meant.location;
 }
 
@@ -246,8 +243,11 @@ Flow Interpreter::run(const tree::Read& stmt, Span) {
   });
   for (const tree::TextPiece& position : stmt.file.start)
     location.start.push_back(from_bytes<std::int64_t>(evaluate(*position.value).data()));
-  files::Reader(location, describe(stmt.array, shape))
-      .read_run(0, files::volume(shape), target.elements.data());
+  files::Reader reader(location, describe(stmt.array, shape));
+  reader.read_run(0, files::volume(shape), target.elements.data());
+  files::Intake intake = reader.intake();
+  intake.is_own = table_.last_write_to(location) != 0;
+  table_.add(location.path, intake);
   std::vector<std::int64_t> all(target.storage == Storage::sparse ? files::volume(shape) : 0);
   std::iota(all.begin(), all.end(), 0);
   drop_signs_of_zeros(stmt.array, all);
@@ -275,7 +275,7 @@ Flow Interpreter::run(const tree::Write& stmt, Span) {
   if (files::format_of(location) == files::Format::npz)
     files::expect_one_array_in_npz(location, std::exchange(matrices_[entry], location.name));
   files::write_array(location, describe(stmt.array, shape_of(source.region)),
-                     source.elements.data(), {.readings = read_[entry]});
+                     source.elements.data(), {.intakes = table_.intakes_for(location)});
   outcome_.outputs.push_back(location.path);
   note_write(location);
   return Flow::next;

@@ -23,13 +23,15 @@ struct Rows {
 struct Question {
   std::string path, subject;            // As in plan::File.
   std::optional<files::Search> search;  // In their place: which files are there?
-  TESSEL_FIELDS(path, subject, search)
+  std::string record_of;  // Or: what has the job done with the file at this whole path?
+  TESSEL_FIELDS(path, subject, search, record_of)
 };
 struct Answer {
   FileToRead file;
   std::string error;
   files::Found found;
-  TESSEL_FIELDS(file, error, found)
+  files::WriteTable::File record;
+  TESSEL_FIELDS(file, error, found, record)
 };
 
 struct Printed {
@@ -38,8 +40,9 @@ struct Printed {
 };
 struct Opened {
   std::int64_t member = 0;
-  files::Location location;  // As a write would spell it.
-  TESSEL_FIELDS(member, location)
+  files::Location location;             // As a write would spell it.
+  std::optional<files::Intake> intake;  // If it has been read. The location is then only its path.
+  TESSEL_FIELDS(member, location, intake)
 };
 struct Searched {
   std::int64_t member = 0;

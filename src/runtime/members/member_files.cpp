@@ -19,16 +19,19 @@ FileToRead MemberFiles::choose(Question question, const files::Location& as_outp
                                const files::Location& as_input) {
   using Kind = files::WriteTable::Meant::Kind;
   files::WriteTable::Meant meant = own().table.meant_by(as_output, as_input);
-  const auto own_write = [&] {
-    return read_back(std::get<Wrote>(events_[meant.write - 1]), meant.location);
-  };
-  if (meant.kind == Kind::named) return own_write();
-  const Answer answer = ask_(std::move(question));
+  const std::string path = meant.location.path;
+  const files::WriteTable whole = own().table.find(path) ? whole_table(path) : new_table();
+  files::Location as_named = as_output;
+  as_named.path = path;
+  // The job may have replaced a link that led to the member's dataset.
+  if (meant.kind == Kind::named && whole.last_write_to(as_named) == meant.write)
+    return read_back(meant, whole);
+  Answer answer = ask_(std::move(question));
   // The job may have written the dataset itself, or company for the member's only one.
   const std::string jobs = answer.file.is_input ? "" : answer.file.location.named_dataset();
   if (meant.kind == Kind::lone) {
     if (answer.error.empty() && (jobs.empty() || jobs == meant.location.named_dataset()))
-      return own_write();
+      return read_back(meant, whole);
     meant.kind = Kind::missing;
     meant.location.name_dataset("");
   }
@@ -38,6 +41,12 @@ FileToRead MemberFiles::choose(Question question, const files::Location& as_outp
   if (!answer.file.is_input) opened.location.name_dataset(answer.file.location.named_dataset());
   events_.emplace_back(std::move(opened));
   if (!answer.error.empty()) throw UserError(answer.error);
+  const std::string& found = answer.file.is_input ? answer.file.location.path : answer.file.asked;
+  if (whole.find(found)) {
+    files::Location variable = answer.file.location;
+    variable.path = found;
+    answer.file.location.grown = whole.grown_shape(variable);
+  }
   return answer.file;
 }
 
@@ -52,15 +61,29 @@ files::Found MemberFiles::search(const files::Search& search) {
   return {files::united(names, written().find(search.pattern, 0, moment.back())), moment};
 }
 
+files::WriteTable MemberFiles::new_table() const {
+  return files::WriteTable(worker_.job.submitter.addresses.empty() ? nullptr
+                                                                   : worker_.host.lender());
+}
+
+files::WriteTable MemberFiles::whole_table(const std::string& path) {
+  files::WriteTable whole = new_table();
+  whole.set(path, ask_({.record_of = path}).record.under(own().table.file(path)));
+  return whole;
+}
+
 const MemberFiles::Own& MemberFiles::own() {
   const job::Job& job = worker_.job;
   if (!own_)
-    own_ = Own{files::WriteTable(job.submitter.addresses.empty() ? nullptr : worker_.host.lender()),
-               files::WrittenNames(job.output_directory, job.input_directory)};
+    own_ = Own{new_table(), files::WrittenNames(job.output_directory, job.input_directory)};
   while (own_->events < events()) {
-    const auto* write = std::get_if<Wrote>(&events_[own_->events++]);
+    const Event& event = events_[own_->events++];
+    if (const auto* opened = std::get_if<Opened>(&event); opened && opened->intake)
+      own_->table.add(opened->location.path, *opened->intake);
+    const auto* write = std::get_if<Wrote>(&event);
     if (!write) continue;
-    own_->table.add(write->location.path, files::part_written(write->location), own_->events);
+    own_->table.add(write->location.path, files::part_written(write->location),
+                    {own_->events, dense::shape_of(write->region)});
     own_->names.add(write->location.path, own_->events);
   }
   return *own_;
@@ -70,7 +93,16 @@ void MemberFiles::write(Wrote write) {
   if (worker_.team.rank() == 0) events_.emplace_back(std::move(write));
 }
 
-FileToRead MemberFiles::read_back(const Wrote& write, files::Location location) {
+void MemberFiles::note_intake(const std::string& path, const files::Intake& intake) {
+  events_.emplace_back(Opened{member_, {path}, intake});
+}
+
+FileToRead MemberFiles::read_back(const files::WriteTable::Meant& meant,
+                                  const files::WriteTable& whole) {
+  files::Location location = meant.location;
+  events_.emplace_back(Opened{member_, location});  // An earlier member may have made it longer.
+  location.grown = whole.grown_shape(location);
+  const Wrote& write = std::get<Wrote>(events_[meant.write - 1]);
   folder_.emplace(location.path);
   files::Location copy = write.location;
   copy.path = folder_->path() / files::file_name_of(location.path);
@@ -79,7 +111,9 @@ FileToRead MemberFiles::read_back(const Wrote& write, files::Location location) 
   TeamOfOne alone;
   dense::ArrayFiles writer(alone.team);
   Instance instance = instance_to_write(alone.team, write.values, write.region, array.element);
-  const files::DraftOptions options{.old = files::Location{location.path}, .is_read_back = true};
+  const files::DraftOptions options{.old = files::Location{location.path},
+                                    .intakes = whole.intakes_for(write.location),
+                                    .is_read_back = true};
   if (instance.is_sparse())
     sparse::write_entries(writer, copy, declared, instance.sparse->sorted(alone.team), options);
   else
@@ -90,6 +124,9 @@ FileToRead MemberFiles::read_back(const Wrote& write, files::Location location) 
 
 Answer answer_member(Worker& worker, const Question& question) try {
   if (question.search) return {.found = worker.folder.search(*question.search)};
+  if (const std::string& path = question.record_of; !path.empty())
+    return {.record = worker.member_files ? worker.member_files->whole_table(path).file(path)
+                                          : worker.written.table().file(path)};
   Answer answer{choose_file(worker, {"", {{question.path}}, question.subject})};
   worker.written.end_read();
   return answer;
@@ -99,11 +136,14 @@ Answer answer_member(Worker& worker, const Question& question) try {
   return {.error = error.what()};
 }
 
-void note_opened(Worker&, const Opened&) {}
+void note_opened(Worker& worker, const Opened& opened) {
+  if (opened.intake) note_intake(worker, opened.location.path, *opened.intake);
+}
 
-bool has_changed(Worker& worker, const Opened& opened, std::int64_t after, std::int64_t) {
-  return worker.member_files ? worker.member_files->has_written(opened.location, after)
-                             : worker.written.last_write_to(opened.location) > after;
+bool has_changed(Worker& worker, const Opened& opened, std::int64_t after, std::int64_t last) {
+  const files::WriteTable& table =
+      worker.member_files ? worker.member_files->table() : worker.written.table();
+  return !opened.intake && table.has_changed(opened.location, after, last);
 }
 
 }  // namespace tessel::runtime::members

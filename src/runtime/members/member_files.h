@@ -25,10 +25,14 @@ class MemberFiles {
   /// Among the job's files, and the member's own.
   files::Found search(const files::Search& search);
   void write(Wrote write);
+  void note_intake(const std::string& path, const files::Intake& intake);
 
   /// For an `each` inside the member: whether it has written there after so many events.
   std::int64_t events() const { return std::ssize(events_); }
   const files::WrittenNames& written() { return own().names; }
+  const files::WriteTable& table() { return own().table; }
+  /// Of that file alone, with the member's over the job's, whose writes have negative numbers.
+  files::WriteTable whole_table(const std::string& path);
   bool has_written(const files::Location& location, std::int64_t earlier_events) {
     return own().table.last_write_to(location) > earlier_events;
   }
@@ -43,7 +47,8 @@ class MemberFiles {
     std::int64_t events = 0;
   };
   const Own& own();
-  FileToRead read_back(const Wrote& write, files::Location location);
+  files::WriteTable new_table() const;
+  FileToRead read_back(const files::WriteTable::Meant& meant, const files::WriteTable& whole);
 
   Worker& worker_;
   std::vector<Event>& events_;  // Of the member that is running.

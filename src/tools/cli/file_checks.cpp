@@ -192,6 +192,48 @@ void require_a_place_for_each_output(const tree::Program& program, const job::Jo
   }
 }
 
+bool may_write(const tree::Stmt& statement) {
+  bool may = false;
+  tree::for_each_statement(statement, [&](const tree::Stmt& inner) {
+    may |= std::holds_alternative<tree::Write>(inner.node) ||
+           std::holds_alternative<tree::Call>(inner.node);
+  });
+  return may;
+}
+
+/// Nothing unless it is sure to be of the file that `output` names.
+std::optional<files::Intake> foresee_intake(const tree::Program& program, const job::Job& job,
+                                            const tree::Read& read,
+                                            const files::Location& output) try {
+  const tree::File& file = read.file;
+  if (file.name.empty() && (file.path.size() != 1 || file.path[0].value)) return std::nullopt;
+  const files::Location input =
+      file.name.empty()
+          ? files::for_array(files::locate(file.path[0].literal, job.input_directory), file.subject)
+          : files::find_input(file.name, job.input_directory, job.bindings);
+  if (files::entry_of(input.path) != files::entry_of(output.path)) return std::nullopt;
+  const tree::Array& array = program.arrays[read.array];
+  return files::foresee_intake(input,
+                               {.element = array.element, .shape = files::Shape(array.rank)});
+} catch (const UserError&) {
+  return std::nullopt;  // Whoever reads it will say why not.
+}
+
+void require_all_fields(const tree::Program& program, const job::Job& job,
+                        const std::vector<const tree::Read*>& reads, const files::Location& output,
+                        const Type& element) {
+  if (element.field_names.empty()) return;
+  files::WriteTable table;
+  for (const tree::Read* read : reads)
+    if (const auto intake = foresee_intake(program, job, *read, output))
+      table.add(output.path, *intake);
+  const files::Intakes intakes = table.intakes_for(output);
+  const files::Declared array{.element = element, .shape = {0}};
+  files::expect_whole_update(output, array, intakes);
+  if (files::format_of(output) == files::Format::table)
+    files::form_to_keep(output, array, files::Location{output.path}, intakes);
+}
+
 }  // namespace
 
 std::set<std::string> input_names(const tree::Program& program) {
@@ -228,11 +270,12 @@ void require_replaceable_outputs(const tree::Program& program, const job::Job& j
   require_clear_bindings(program, job);
   require_no_hidden_inputs(program, job);
   require_a_place_for_each_output(program, job);
-  std::set<std::string> inputs;  // Those that it is sure to have read so far.
+  std::vector<const tree::Read*> reads;  // Those that are sure to have found the user's files.
+  bool may_have_written = false;
   for (const tree::Stmt& statement : program.main) {
-    if (const auto* read = std::get_if<tree::Read>(&statement.node))
-      for (const std::string& path : paths_of_input(read->file, program, job))
-        inputs.insert(files::entry_of(path));
+    if (const auto* read = std::get_if<tree::Read>(&statement.node); read && !may_have_written)
+      reads.push_back(read);
+    may_have_written |= may_write(statement);
     const auto* write = std::get_if<tree::Write>(&statement.node);
     const auto known = write ? known_output(write->file, job) : std::nullopt;
     if (!known) continue;
@@ -241,9 +284,7 @@ void require_replaceable_outputs(const tree::Program& program, const job::Job& j
     files::expect_format_to_hold(output, array.element, array.rank);
     if (write->file.name.empty() || !job.pieces) files::expect_allowed_output(output.path);
     files::expect_no_other_arrays(output, {output.path});
-    if (inputs.contains(files::entry_of(output.path)) && !array.element.field_names.empty() &&
-        files::format_of(output) != files::Format::hdf5)
-      files::expect_whole_update(output, {.element = array.element, .shape = {0}}, {output.path});
+    require_all_fields(program, job, reads, output, array.element);
   }
 }
 
