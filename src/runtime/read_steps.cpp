@@ -181,7 +181,7 @@ files::Intake read_into(Worker& worker, Instance& instance, const files::Locatio
   const bool counts_zeros = may_be_sparse(worker, array, location);
   if (counts_zeros)
     entries = sparse::read_entries(worker.team, location, declared, instance.region, array.storage,
-                                   &intake);
+                                   unstored_zeros(array), &intake);
   if (counts_zeros || array.storage != Storage::automatic)
     worker.storage_reasons[instance.declared_as] = storage_reason(array, entries);
   if (entries) {

@@ -39,9 +39,8 @@ def test_a_dataset_that_is_copied_away_from_its_pieces_cannot_be_read(tessel, tm
         copy["model"][0]
 
 
-@pytest.mark.xfail(strict=True, reason="npz_and_mtx_outputs_lose_the_sign_of_zero")
-@pytest.mark.parametrize("name", ["b.npz", "b.mtx"])
-def test_a_negative_zero_reads_back_from_a_list_of_entries(tessel, tmp_path, name):
-    np.save(tmp_path / "a.npy", [[-0.0, 1]])
-    tessel("run", tessel.write(f'input a: [0..1, 0..2] f64\nwrite a to "{name}"\nread a from "{name}"\noutput b = a'), "--interpret")
-    assert np.signbit(np.load(tmp_path / "b.npy")[0, 0])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="npz_and_mtx_outputs_lose_the_sign_of_zero")
+def test_a_matrix_of_mostly_negative_zeros_reads_back_from_a_list_of_entries(tessel, tmp_path):
+    np.save(tmp_path / "a.npy", -np.eye(4))
+    tessel("run", tessel.write('input a: [0..4, 0..4] f64\nwrite a to "b.npz"\nread a from "b.npz"\noutput c = a'), "--interpret")
+    assert np.signbit(np.load(tmp_path / "c.npy")).all()

@@ -92,9 +92,10 @@ def make_npy(path, values, chance):
 
 
 def make_table(path, values, chance):
-    header = chance.choice(["", "Speeds in m/s", ",".join("abcde"[: values.shape[1]])])
-    np.savetxt(path, values, "%g", ",", header=header, comments="# " if " " in header else "")
-    return lambda: (np.loadtxt(path, delimiter=",", skiprows=len(header[:1])), path.read_text()[: len(header)])
+    separator = {".csv": ",", ".tsv": "\t", ".txt": " "}[path.suffix]
+    header = chance.choice(["", "Speeds in m/s", separator.join("abcde"[: values.shape[1]])])
+    np.savetxt(path, values, "%g", separator, header=header, comments="# " if "/" in header else "")
+    return lambda: (np.loadtxt(path, delimiter=separator, skiprows=len(header[:1])), path.read_text()[: len(header)])
 
 
 def make_matrix_market(path, values, chance):
@@ -102,7 +103,8 @@ def make_matrix_market(path, values, chance):
     return lambda: (scipy.sparse.coo_matrix(scipy.io.mmread(path)).toarray(), path.read_text().splitlines()[1:3])
 
 
-MAKERS = {"mtx": make_matrix_market, "sgy": make_segy, "h5": make_hdf5, "nc": make_netcdf, "npz": make_npz, "npy": make_npy, "csv": make_table}
+MAKERS = {"mtx": make_matrix_market, "sgy": make_segy, "h5": make_hdf5, "nc": make_netcdf, "npz": make_npz, "npy": make_npy, "csv": make_table,
+          "tsv": make_table, "txt": make_table}
 
 
 @pytest.mark.parametrize("ending", MAKERS)
@@ -122,6 +124,23 @@ def test_its_own_library_finds_the_new_values_and_all_else_unchanged(tessel, tmp
         assert np.array_equal(look()[0], 3 * values + 0.5) and look()[1] == rest, seed
         assert float(run.stdout) == (3 * values + 0.5).sum(), seed
     assert updated >= {"nc": 12, "npz": 6}.get(ending, 24)
+
+
+@pytest.mark.parametrize("name", ["m.mat", "m.su", "m.sac", "m.mseed", "m.npy.gz", "m.csv.gz"])
+def test_a_format_that_is_only_read_is_never_written_over(tmp_path, name):
+    (tmp_path / name).write_text("the user's own")
+    assert refusal_of(tmp_path / name, [1.0]) and (tmp_path / name).read_text() == "the user's own"
+
+
+def test_a_raw_file_is_updated_unless_it_has_other_bytes(tessel, tmp_path):
+    program = tessel.write('param kind = "", rest = ""\ninput v: [0..?] f64 from "m.bin:{kind}{rest}"\nwrite v + 1 to "m.bin:{kind}"')
+    for seed in range(12):
+        chance = random.Random(seed)
+        (order, word), before, after = chance.choice([("<", ""), (">", ",big")]), chance.choice([0, 0, 3, 16]), chance.choice([0, 0, 5])
+        values = np.arange(1, chance.randint(2, 9)).astype(order + "f8")
+        (tmp_path / "m.bin").write_bytes(old := b"h" * before + values.tobytes() + b"t" * after)
+        tessel("run", program, "--interpret", "--set", f"kind=float64{word}", "--set", f"rest=,skip={before},trailing={after}", status=min(1, before + after))
+        assert (tmp_path / "m.bin").read_bytes() == (old if before + after else (values + 1).astype(values.dtype).tobytes())
 
 
 @WAYS
@@ -303,3 +322,34 @@ def test_a_new_variable_on_a_square_grid_gets_no_false_dimensions(tmp_path, lat,
     with netCDF4.Dataset(path, "a") as file:
         assert file[name][:].tolist() == [1] * 7
         file.createVariable("more", "f8", ["lat", "lon"])[:] = values
+
+
+@pytest.mark.parametrize("way", [["--interpret"], ["-n", 2]], ids=str)
+@pytest.mark.parametrize("marks, gap", [({"fill": -9}, -9), ({}, -32767), ({"valid_max": np.int16(50)}, 99)])
+def test_stored_numbers_keep_their_scale_and_their_marks(tessel, tmp_path, way, marks, gap):
+    variable_in(tmp_path / "m.nc", "i2", [2, 4], scale_factor=0.5, add_offset=10.0, **marks)
+    text = 'param gap = 0\ninput v: [0..2] int from "m.nc:v,stored"\nv[0] += 1\nv[1] = gap\nwrite v to "m.nc:v,stored"\ninput d: [0..2] f64 from "m.nc:v"\nprint d[0], d[1]'
+    assert tessel("run", tessel.write(text), *way, "--set", f"gap={gap}").stdout == "11.5 nan\n"
+    with netCDF4.Dataset(tmp_path / "m.nc") as file:
+        assert file["v"][:].tolist() == [11.5, None]
+    assert "is for an array of integers" in refusal_of(tmp_path / "m.nc:v,stored", [0.5, 1])
+
+
+@pytest.mark.parametrize("base", ["i1", ">u2"])
+def test_an_enumeration_keeps_its_names(tmp_path, base):
+    names = {"sand": 0, "shale": 1, "salt": 7}
+    with h5py.File(path := tmp_path / "m.h5", "w") as file:
+        file.create_dataset("facies", data=[0, 1, 7], dtype=h5py.enum_dtype(names, base))
+    put(f"{path}:facies", [7, 7, 0], "i32")
+    assert "has no name for 2" in refusal_of(f"{path}:facies", [0, 1, 2], "i32")
+    assert "would be lost" in refusal_of(f"{path}:facies", [0.5, 1, 7])
+    with h5py.File(path) as file:
+        assert file["facies"][:].tolist() == [7, 7, 0] and h5py.check_enum_dtype(file["facies"].dtype) == names
+
+
+def test_a_dataset_that_could_grow_still_can(tmp_path):
+    with h5py.File(path := tmp_path / "m.h5", "w") as file:
+        file.create_dataset("log", data=np.ones((2, 2)), maxshape=(None, 2), compression="gzip")
+    put(f"{path}:log", np.eye(3))
+    with h5py.File(path) as file:
+        assert file["log"].maxshape == (None, 3) and np.array_equal(file["log"], np.eye(3))

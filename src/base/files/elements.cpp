@@ -94,9 +94,9 @@ Element element_of(const Type& type) {
   return element;
 }
 
-ZeroTest::ZeroTest(const Type& type) : mask_(size_of(type)) {
+ZeroTest::ZeroTest(const Type& type, NegativeZeros negative) : mask_(size_of(type)) {
   for (const auto& field : element_of(type).fields) {
-    const int width = float_bytes(field.number);
+    const int width = negative == NegativeZeros::kept ? 0 : float_bytes(field.number);
     for (int i = 0; i < field.number.bytes; ++i)
       mask_[field.offset + i] = std::byte(width && i % width == width - 1 ? 0x7f : 0xff);
   }

@@ -72,10 +72,12 @@ Element element_of(const Type& type);
 /// The name of a record's field, or NumPy's `f0`, `f1`... for a tuple's.
 std::string field_name(const Type& tuple, std::size_t field);
 
-/// Says whether every number of an element equals zero, as -0.0 does.
+enum class NegativeZeros { dropped, kept };
+
+/// Says whether every number of an element equals zero. -0.0 does, unless it is to be kept.
 class ZeroTest {
  public:
-  explicit ZeroTest(const Type& type);
+  explicit ZeroTest(const Type& type, NegativeZeros negative = NegativeZeros::dropped);
   bool operator()(const std::byte* element) const {
     if (mask_.size() != sizeof(std::uint64_t)) return test_bytes(element);
     std::uint64_t bits, mask;
@@ -86,7 +88,7 @@ class ZeroTest {
 
  private:
   bool test_bytes(const std::byte* element) const;
-  Bytes mask_;  // Every bit but the padding and the signs of floats.
+  Bytes mask_;  // Every bit but the padding and any signs that do not count.
 };
 
 /// Converts stored elements to a type. Records are matched by their fields' names, so the file may

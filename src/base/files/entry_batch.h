@@ -14,12 +14,13 @@ struct EntryBatch {
   /// With f64 values this is 200 kB, which stays in the L2 cache.
   static constexpr std::int64_t kMost = 8192;
 
-  explicit EntryBatch(const Type& type, std::int64_t most = kMost)
+  explicit EntryBatch(const Type& type, std::int64_t most = kMost,
+                      NegativeZeros negative = NegativeZeros::kept)
       : value_bytes(size_of(type)),
         rows(std::min(most, kMost)),
         columns(rows.size()),
         values(rows.size() * value_bytes),
-        is_zero(type) {}
+        is_zero(type, negative) {}
 
   bool full() const { return size == rows.size(); }
 

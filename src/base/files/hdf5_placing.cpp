@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/files/hdf5.h"
+#include "base/files/hdf5_enums.h"
 #include "base/files/hdf5_gate.h"
 #include "base/files/hdf5_objects.h"
 #include "base/files/hdf5_pieces.h"
@@ -157,6 +158,10 @@ class Placing {
   std::optional<std::int64_t> run() {
     if (std::optional<Hdf5Id> old = find_old()) {
       if (!has_no_other_name(*old)) return fill(leave_to_other_names(std::move(*old)));
+      if (names_its_values(Hdf5Id(hdf5().H5Dget_type(*old)))) {
+        write_named_values(*old, request_);
+        return std::nullopt;
+      }
       const Hdf5Id space(hdf5().H5Dget_space(*old));
       if (request_.is_netcdf && is_scalar(space) && shape_ == Shape{1} && request_.pieces.empty())
         shape_.clear();
@@ -165,7 +170,8 @@ class Placing {
                             hdf5().H5Tequal(Hdf5Id(hdf5().H5Dget_type(*old)), type_) > 0;
       if (!is_alike) detach_chosen_dimensions(*old);
       has_old_dimensions_ = has_dimensions(*old);
-      if (has_old_dimensions_) keep_dimensions(*old, space);
+      if (has_old_dimensions_) expect_to_fit_dimensions(*old, space);
+      if (has_old_dimensions_ || !request_.is_netcdf) keep_growing(*old, space);
       if (request_.is_netcdf) prepare_for_values(*old, *old, request_, type_);
       // Reusing it is what makes a second writing give the same bytes as the first.
       if (const auto offset = offset_of(*old, bytes_);
@@ -220,7 +226,7 @@ class Placing {
   }
 
   /// Other datasets share its dimensions, so only an unlimited one may change, and only grow.
-  void keep_dimensions(hid_t old, hid_t space) {
+  void expect_to_fit_dimensions(hid_t old, hid_t space) const {
     const Shape shape = request_.is_netcdf ? netcdf_shape(old) : extents_of(space);
     const std::vector<hsize_t> limits = limits_of(space);
     bool fits = shape.size() == request_.shape.size();
@@ -231,8 +237,16 @@ class Placing {
           "{} has dimensions of the shape {}, which other datasets may share, but this array has "
           "{}. Choose another name",
           name_, to_string(shape), to_string(request_.shape)));
-    if (!request_.pieces.empty() || !std::ranges::count(limits, H5S_UNLIMITED)) return;
-    limits_ = limits;
+  }
+
+  void keep_growing(hid_t old, hid_t space) {
+    const std::vector<hsize_t> limits = limits_of(space);
+    if (!request_.pieces.empty() || !std::ranges::count(limits, H5S_UNLIMITED) ||
+        limits.size() != shape_.size() ||
+        hdf5().H5Pget_layout(Hdf5Id(hdf5().H5Dget_create_plist(old))) != H5D_CHUNKED)
+      return;
+    for (const hsize_t limit : limits)
+      limits_.push_back(std::max<hsize_t>(limit, shape_[limits_.size()]));
     keep_chunks(Hdf5Id(hdf5().H5Dget_create_plist(old)));
   }
 
@@ -334,23 +348,13 @@ class Placing {
     if (!can_grow()) return offset_of(dataset, bytes_).value();
     if (request_.values.empty()) return std::nullopt;
     const auto& h5 = hdf5();
-    const FileDescriptor values = open_draft(request_.values, O_RDONLY);
     const Hdf5Id space(h5.H5Dget_space(dataset));
-    const std::int64_t item = h5.H5Tget_size(type_), step = 1 + (8 << 20) / item;
-    const std::int64_t count = volume(request_.shape);
-    Bytes buffer;
-    for (std::int64_t done = 0; done < count;) {
-      for (const Box& box : boxes_of_run(request_.shape, done, std::min(step, count - done))) {
-        buffer.resize(volume(box.count) * item);
-        values.read_at(request_.values_offset + done * item, buffer);
-        select(space, box);
-        hdf5_check(
-            h5.H5Dwrite(dataset, type_, make_space(box.count), space, H5P_DEFAULT, buffer.data()),
-            "to write the values");
-        done += volume(box.count);
-      }
-      Sandbox::note_progress();
-    }
+    visit_values(request_, [&](const Box& box, std::span<const std::byte> values) {
+      select(space, box);
+      hdf5_check(
+          h5.H5Dwrite(dataset, type_, make_space(box.count), space, H5P_DEFAULT, values.data()),
+          "to write the values");
+    });
     hdf5_check(h5.H5Dflush(dataset), "to write the values");
     return std::nullopt;
   }
@@ -367,6 +371,22 @@ class Placing {
 };
 
 }  // namespace
+
+void visit_values(const PlaceDataset& request,
+                  const std::function<void(const Box&, std::span<const std::byte>)>& visit) {
+  const FileDescriptor values = open_draft(request.values, O_RDONLY);
+  const auto item = std::int64_t(packed_bytes(element_of(request.item)));
+  const std::int64_t count = volume(request.shape), step = 1 + (8 << 20) / item;
+  Bytes buffer;
+  for (std::int64_t done = 0; done < count; Sandbox::note_progress()) {
+    for (const Box& box : boxes_of_run(request.shape, done, std::min(step, count - done))) {
+      buffer.resize(volume(box.count) * item);
+      values.read_at(request.values_offset + done * item, buffer);
+      visit(box, buffer);
+      done += volume(box.count);
+    }
+  }
+}
 
 void mark_like(const PlaceDataset& draft, const std::string& old_path) {
   hdf5_gate::admit(old_path);

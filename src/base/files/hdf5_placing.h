@@ -10,6 +10,10 @@ namespace tessel::files {
 
 std::optional<std::int64_t> place_dataset(PlaceDataset request);
 
+/// Shows `visit` the packed elements of the request's file of values, a few megabytes at a time.
+void visit_values(const PlaceDataset& request,
+                  const std::function<void(const Box&, std::span<const std::byte>)>& visit);
+
 /// As `mark_as_if_merged` in hdf5.h.
 void mark_like(const PlaceDataset& draft, const std::string& old_path);
 

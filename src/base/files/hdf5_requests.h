@@ -65,7 +65,12 @@ struct PlaceDataset {
   std::vector<Piece> pieces;
   std::string values;
   std::int64_t values_offset = 0;
-  TESSEL_FIELDS(draft, name, is_netcdf, item, shape, pieces, values, values_offset)
+  bool is_stored = false;  // As `Location::wants_stored`.
+
+  void serialize(auto& archive) {
+    archive(draft, name, is_netcdf, item, shape, pieces, values, values_offset);
+    if (!has_ended(archive)) archive(is_stored);  // A job of 0.2.0 lists placements without it.
+  }
 };
 
 /// See `mark_as_if_merged`.

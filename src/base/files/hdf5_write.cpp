@@ -12,6 +12,7 @@ namespace {
 
 PlaceDataset request_for(const std::string& draft, const Location& output, const Declared& array) {
   PlaceDataset request{draft, dataset_to_write(output, array), is_netcdf(output), {}, array.shape};
+  request.is_stored = output.wants_stored();
   request.item = unfold(array.element, request.shape);
   return request;
 }

@@ -13,6 +13,12 @@ void serialize(auto& archive, Type& type) {
   archive(type.kind, type.length, type.fields, type.name, type.field_names);
 }
 
+/// Whether it is being read, and has no more bytes.
+bool has_ended(const auto& archive) {
+  if constexpr (requires { archive.rest; }) return archive.rest.empty();
+  return false;
+}
+
 namespace files {
 
 struct Intake {

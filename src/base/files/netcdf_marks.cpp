@@ -1,13 +1,12 @@
 #include "base/files/netcdf_marks.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 
 #include "base/files/hdf5_objects.h"
+#include "base/files/hdf5_placing.h"
 #include "base/files/netcdf.h"
-#include "base/files/temporary.h"
 
 namespace tessel::files {
 namespace {
@@ -37,25 +36,15 @@ struct Masked {
   Masked(hid_t old, Stored wrap, const PlaceDataset& request,
          const std::function<bool(Stored)>& masks) {
     const Number number = element_of(request.item).fields[0].number;
-    const FileDescriptor values = open_draft(request.values, O_RDONLY);
-    const std::int64_t count = volume(request.shape);
-    Bytes bytes;
-    for (std::int64_t done = 0; done < count; Sandbox::note_progress()) {
-      for (const Box& box :
-           boxes_of_run(request.shape, done, std::min<std::int64_t>(1 << 18, count - done))) {
-        const std::int64_t length = volume(box.count);
-        bytes.resize(length * number.bytes);
-        values.read_at(request.values_offset + done * number.bytes, bytes);
-        done += length;
-        Numbers before;
-        for (std::int64_t i = 0; i < length; ++i) {
-          const Stored value = load_real(number, &bytes[i * number.bytes]);
-          if (!masks(value)) continue;
-          if (before.empty()) before = numbers_in(old, box);
-          (before[i] + (before[i] < 0 ? wrap : 0) == value ? gap : fresh) = value;
-        }
+    visit_values(request, [&](const Box& box, std::span<const std::byte> values) {
+      Numbers before;
+      for (std::size_t i = 0; i < values.size() / number.bytes; ++i) {
+        const Stored value = load_real(number, &values[i * number.bytes]);
+        if (!masks(value)) continue;
+        if (before.empty()) before = numbers_in(old, box);
+        (before[i] + (before[i] < 0 ? wrap : 0) == value ? gap : fresh) = value;
       }
-    }
+    });
     if (gap && fresh)
       throw Malformed(
           fmt::format("{} has missing cells that hold {:.20g}, and so its new value {:.20g} would "
@@ -70,7 +59,8 @@ struct Masked {
 
 using Attributes = std::map<std::string, Numbers>;
 
-/// Stated marks are kept, and a valid range unless a new value is outside it.
+/// Stated marks are kept, and a valid range unless a new value is outside it. Stored numbers keep
+/// all the rules.
 Attributes marks_for_integers(hid_t old, const NetcdfPacking& packing, const PlaceDataset& request,
                               Number number) {
   Attributes marks;
@@ -82,7 +72,8 @@ Attributes marks_for_integers(hid_t old, const NetcdfPacking& packing, const Pla
   const Number stored = number_of(Hdf5Id(hdf5().H5Dget_type(old))).value();
   if (const Numbers implied = implied_marks(old, stored);
       marks["_FillValue"].empty() && !implied.empty() && stored != number && packing.wrap == 0 &&
-      Masked(old, 0, request, [&](Stored value) { return value == implied[0]; }).gap)
+      (request.is_stored ||
+       Masked(old, 0, request, [&](Stored value) { return value == implied[0]; }).gap))
     marks["_FillValue"] = implied;
 
   const Stored low = std::ceil(packing.lowest), high = std::floor(packing.highest);
@@ -90,7 +81,7 @@ Attributes marks_for_integers(hid_t old, const NetcdfPacking& packing, const Pla
     return (value < low || value > high) && std::ranges::count(packing.missing, value) == 0;
   };
   if ((std::isfinite(low) || std::isfinite(high)) &&
-      !Masked(old, packing.wrap, request, is_invalid).fresh) {
+      (request.is_stored || !Masked(old, packing.wrap, request, is_invalid).fresh)) {
     if (has_attribute(old, "valid_range") && holds(number, low) && holds(number, high)) {
       marks["valid_range"] = {low, high};
     } else {
@@ -115,10 +106,11 @@ void prepare_for_values(hid_t variable, hid_t old, const PlaceDataset& request, 
         "NetCDF could not read {} if it held anything but real numbers. Choose another name",
         name));
   const std::optional<NetcdfPacking> packing = packing_of(old);
-  if (packing && is_integer && packing->is_scaled())
+  if (packing && is_integer && packing->is_scaled() && !request.is_stored)
     throw Malformed(fmt::format(
         "{} has a scale_factor or an add_offset, so integers could be its values or its stored "
-        "numbers. Write its values as real numbers, or choose another name",
+        "numbers. Write its values as real numbers, end the path in `,stored`, or choose another "
+        "name",
         name));
 
   // Integers were read with their marks for missing values, and real numbers with NaN for those.
@@ -127,8 +119,13 @@ void prepare_for_values(hid_t variable, hid_t old, const PlaceDataset& request, 
     marks = marks_for_integers(old, *packing, request, number_of(type).value());
   if (is_real && (has_attribute(old, "_FillValue") || has_attribute(old, "missing_value")))
     marks["_FillValue"] = {NAN};
+  std::vector<Hdf5Attribute> scale;
+  for (const char* attribute : {"scale_factor", "add_offset"})
+    if (request.is_stored && has_attribute(old, attribute))
+      scale.push_back(read_attribute(old, attribute));
   for (const char* attribute : kPackingAttributes)
     set_numbers(variable, attribute, type, marks[attribute]);
+  for (const Hdf5Attribute& attribute : scale) write_attribute(variable, attribute);
 
   // These describe the old values. By `dtype`, xarray turns bytes into booleans.
   remove_attribute(variable, "actual_range");

@@ -79,12 +79,7 @@ std::unique_ptr<Source> open_format(Format format, const Location& location, con
                                     Need need) {
   if (!location.dataset.empty() && (format == Format::npy || format == Format::matrix_market))
     throw Malformed("a file of this format holds only one array, which has no name");
-  // Real numbers are written back as values, so they must have been read as values.
-  const auto is_whole = [](const Element::Field& field) {
-    return field.number.kind == Number::Kind::integer || field.number.kind == Number::Kind::boolean;
-  };
-  if (location.wants_stored() && !std::ranges::all_of(element_of(array.element).fields, is_whole))
-    throw Malformed("`,stored` is for an array of integers. Declare it int, or leave that out");
+  expect_integers_if_stored(location, array.element);
   // The runtime may have chosen the file's only dataset already.
   expect_no_other_inputs_name(location, location.named_dataset());
   InputFile file = format == Format::memory ? FileDescriptor() : open_file(location);
@@ -119,6 +114,14 @@ std::unique_ptr<Source> open_format(Format format, const Location& location, con
   TESSEL_UNREACHABLE("unknown format");
 }
 
+/// The first is stored as it is, since adding it to 0 would lose the sign of -0.
+void add_entry(Adder& add, std::byte* element, const std::byte* value, std::size_t bytes) {
+  const bool is_first =
+      std::all_of(element, element + bytes, [](std::byte one) { return one == std::byte{}; });
+  add(element, value);
+  if (is_first) std::copy_n(value, bytes, element);
+}
+
 /// A list of entries, for an array whose every element is a row of them.
 class Rows : public BufferedSource {
  public:
@@ -138,8 +141,8 @@ class Rows : public BufferedSource {
         const std::int64_t row = entries.rows[i] - box.begin[0];
         const std::int64_t column = entries.columns[i] - box.begin[1];
         if (row >= 0 && row < box.count[0] && column >= 0 && column < box.count[1])
-          add(&values_[(row * box.count[1] + column) * element.bytes],
-              entries.values + i * element.bytes);
+          add_entry(add, &values_[(row * box.count[1] + column) * element.bytes],
+                    entries.values + i * element.bytes, element.bytes);
       }
     };
     static_cast<SparseSource&>(*list_).read_rows(box.begin[0], box.begin[0] + box.count[0], number_,
@@ -268,7 +271,7 @@ struct Reader::Opened {
     const EntryVisitor visit = [&](const Entries& entries) {
       for (std::size_t i = 0; i < entries.size(); ++i)
         if (const auto at = offset_in(array, box, strides, entries.rows[i], entries.columns[i]))
-          add(out + *at, entries.values + i * bytes);
+          add_entry(add, out + *at, entries.values + i * bytes, bytes);
     };
     std::int64_t first = 0, last = 0;
     for (int d = 0; d < array.row_rank(); ++d) {
@@ -295,6 +298,14 @@ Reader::Reader(const Location& location, Declared array) : array_(std::move(arra
 }
 Reader::Reader(Reader&&) noexcept = default;
 Reader::~Reader() = default;
+
+void expect_integers_if_stored(const Location& location, const Type& element) {
+  const auto is_whole = [](const Element::Field& field) {
+    return field.number.kind == Number::Kind::integer || field.number.kind == Number::Kind::boolean;
+  };
+  if (location.wants_stored() && !std::ranges::all_of(element_of(element).fields, is_whole))
+    throw Malformed("`,stored` is for an array of integers. Declare it int, or leave that out");
+}
 
 Intake Reader::intake() const {
   return intake_of(*opened_->source, opened_->location, array_, opened_->whole.shape);
@@ -341,12 +352,13 @@ void Reader::read_run(std::int64_t first, std::int64_t count, std::byte* out) {
   }
 }
 
-void Reader::read_entries(Share share, const EntryVisitor& visit) {
+void Reader::read_entries(Share share, const EntryVisitor& visit, NegativeZeros negative) {
   if (opened_->sparse)
     return naming(opened_->location, array_, [&] {
       opened_->sparse->read_entries(
           share, array_.element,
-          opened_->upright(opened_->within(array_, flushing(array_.element, visit))));
+          opened_->upright(opened_->within(
+              array_, flushing(array_.element, sifting(array_.element, negative, visit)))));
     });
   // Large, because in a column-major file a short run is scattered all over it.
   const std::int64_t step = std::max<std::int64_t>(1, (4 << 20) / size_of(array_.element));
@@ -356,7 +368,7 @@ void Reader::read_entries(Share share, const EntryVisitor& visit) {
     const std::int64_t count = std::min(step, end - first);
     elements.resize(count * size_of(array_.element));
     read_run(first, count, elements.data());
-    visit_nonzeros(array_, first, count, elements.data(), visit);
+    visit_nonzeros(array_, first, count, elements.data(), negative, visit);
   }
 }
 

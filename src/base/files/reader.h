@@ -47,7 +47,8 @@ class Reader {
   /// Shares are equal parts of what the file stores: of a sparse file's entries, however they fall
   /// in rows, and of a dense file's elements. Nothing is kept, so a second pass costs as much as
   /// the first, which for an uncompressed file is little more than a copy.
-  void read_entries(Share share, const EntryVisitor& visit);
+  void read_entries(Share share, const EntryVisitor& visit,
+                    NegativeZeros negative = NegativeZeros::dropped);
 
  private:
   struct Opened;
@@ -61,6 +62,9 @@ std::int64_t measure(const Location& location, const Declared& array, int dimens
 
 /// For a check before the work, when the array's extents are unknown. It tells only of the fields.
 Intake foresee_intake(const Location& location, const Declared& array);
+
+/// Real numbers are always a variable's values. Throws Malformed.
+void expect_integers_if_stored(const Location& location, const Type& element);
 
 /// Shows `read` a file's bytes, through gzip if need be. It may throw Malformed.
 void read_text(const Location& location, const std::function<void(ByteSource&)>& read);

@@ -53,10 +53,10 @@ std::vector<Box> boxes_of_run(const Shape& shape, std::int64_t first, std::int64
 }
 
 void visit_nonzeros(const Declared& array, std::int64_t first, std::int64_t count,
-                    const std::byte* elements, const EntryVisitor& visit) {
+                    const std::byte* elements, NegativeZeros negative, const EntryVisitor& visit) {
   if (count == 0) return;
   const std::int64_t columns = array.columns();
-  const ZeroTest is_zero(array.element);
+  const ZeroTest is_zero(array.element, negative);
   const std::size_t bytes = size_of(array.element);
   EntryBatch batch(array.element, count);
   for (std::int64_t i = 0; i < count; ++i) {
@@ -65,6 +65,31 @@ void visit_nonzeros(const Declared& array, std::int64_t first, std::int64_t coun
     if (batch.full()) batch.flush(visit);
   }
   batch.flush(visit);
+}
+
+void EntryCounts::add(const Type& element, const Entries& entries) {
+  const ZeroTest is_zero(element);
+  const std::size_t bytes = size_of(element);
+  std::int64_t zeros = 0;
+  for (std::size_t i = 0; i < entries.size(); ++i)
+    zeros += is_zero(entries.values + i * bytes) ? 1 : 0;
+  negative_zeros += zeros;
+  nonzeros += std::ssize(entries.rows) - zeros;
+}
+
+EntryVisitor sifting(const Type& element, NegativeZeros negative, const EntryVisitor& visit) {
+  if (negative == NegativeZeros::kept) return visit;
+  return [&element, &visit](const Entries& entries) {
+    EntryCounts counts;
+    counts.add(element, entries);
+    if (counts.negative_zeros == 0) return visit(entries);
+    EntryBatch batch(element, std::ssize(entries.rows), NegativeZeros::dropped);
+    for (std::size_t i = 0; i < entries.size(); ++i) {
+      batch.add(entries.rows[i], entries.columns[i], entries.values + i * batch.value_bytes);
+      if (batch.full()) batch.flush(visit);
+    }
+    batch.flush(visit);
+  };
 }
 
 std::string to_string(const Shape& shape) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "base/files/elements.h"
 #include "base/types/type.h"
 
 namespace tessel::files {
@@ -84,7 +85,24 @@ std::vector<Box> boxes_of_run(const Shape& shape, std::int64_t first, std::int64
 
 /// Visits the nonzero ones of `count` elements that lie from the row-major position `first` on.
 void visit_nonzeros(const Declared& array, std::int64_t first, std::int64_t count,
-                    const std::byte* elements, const EntryVisitor& visit);
+                    const std::byte* elements, NegativeZeros negative, const EntryVisitor& visit);
+
+/// Shows `visit` the entries, but for any -0 that is dropped. It refers to its arguments.
+EntryVisitor sifting(const Type& element, NegativeZeros negative, const EntryVisitor& visit);
+
+/// Of an array that is to be written as a list. The list has its negative zeros unless they would
+/// make it over three times as long, as all those of `-A` would.
+struct EntryCounts {
+  std::int64_t nonzeros = 0, negative_zeros = 0;
+
+  void add(const Type& element, const Entries& entries);
+  NegativeZeros choice() const {
+    return negative_zeros <= 2 * nonzeros ? NegativeZeros::kept : NegativeZeros::dropped;
+  }
+  std::int64_t listed(NegativeZeros negative) const {
+    return nonzeros + (negative == NegativeZeros::kept ? negative_zeros : 0);
+  }
+};
 
 /// As NumPy prints it: `(3, 4)`, `(5,)`.
 std::string to_string(const Shape& shape);

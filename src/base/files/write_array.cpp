@@ -48,14 +48,16 @@ void write_array(const Location& location, const Declared& array, const std::byt
                  DraftOptions options) {
   const std::int64_t count = volume(array.shape);
   const bool is_list = lists_entries(format_of(location));
+  EntryCounts counts;
   if (is_list)
-    visit_nonzeros(array, 0, count, elements,
-                   [&](const Entries& entries) { options.entries += entries.size(); });
+    visit_nonzeros(array, 0, count, elements, NegativeZeros::kept,
+                   [&](const Entries& entries) { counts.add(array.element, entries); });
+  options.entries = counts.listed(counts.choice());
   write_and_publish(location, array, options, [&](const DraftAddress& draft) {
     Writer writer(location, array, draft);
     if (is_list) {
       std::int64_t written = 0;
-      visit_nonzeros(array, 0, count, elements, [&](const Entries& entries) {
+      visit_nonzeros(array, 0, count, elements, counts.choice(), [&](const Entries& entries) {
         writer.write_entries(written, entries);
         written += entries.size();
       });

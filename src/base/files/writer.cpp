@@ -43,6 +43,7 @@ void expect_writable(const Location& location, const Declared& array) {
   if (format == Format::segy) return SegyWriter::expect_writable(array, location.dataset);
   if (!location.dataset.empty() && format != Format::hdf5)
     throw Malformed("only an HDF5 file can be given a dataset's name");
+  expect_integers_if_stored(location, array.element);
   if (format == Format::table) expect_fit_for_table(array);
   if (lists_entries(format)) SparseDraft::expect_writable(array);
 }

@@ -172,12 +172,19 @@ void ArrayFiles::write(const files::Location& location, const files::Declared& d
 void ArrayFiles::write_entries(const files::Location& location, const files::Declared& declared,
                                const std::function<void(const files::EntryVisitor&)>& own_entries,
                                files::DraftOptions options) {
-  std::int64_t own = 0;
-  own_entries([&](const files::Entries& entries) { own += entries.size(); });
+  files::EntryCounts counts;
+  own_entries([&](const files::Entries& entries) { counts.add(declared.element, entries); });
+  const files::EntryCounts all{collectives::sum_of_all(team_, counts.nonzeros),
+                               collectives::sum_of_all(team_, counts.negative_zeros)};
+  const bool is_list = files::lists_entries(files::format_of(location));
+  const files::NegativeZeros negative = is_list ? all.choice() : files::NegativeZeros::kept;
+  const std::int64_t own = counts.listed(negative);
   const std::int64_t first = collectives::exclusive_sums(team_, {&own, 1})[0];
-  options.entries = collectives::sum_of_all(team_, own);
+  options.entries = all.listed(negative);
   Output output(team_, location, declared, options);
-  output.write_entries(first, own_entries);
+  output.write_entries(first, [&](const files::EntryVisitor& visit) {
+    own_entries(files::sifting(declared.element, negative, visit));
+  });
   output.publish();
 }
 

@@ -44,10 +44,7 @@ class WrittenFiles {
 
     void serialize(auto& archive) {
       archive(paths, identities, first_paths, stamps);
-      // A checkpoint of 0.2.0, which `tessel export` reads, ends here.
-      if constexpr (requires { archive.rest; })
-        if (archive.rest.empty()) return;
-      archive(intakes);
+      if (!has_ended(archive)) archive(intakes);  // `tessel export` reads 0.2.0's, which lack them.
     }
   };
   /// A stretch of the list. Its version changes with its bytes, so a save stores only new ones.

@@ -18,10 +18,12 @@ void append_batch(const files::Entries& batch, EntryList& list) {
 
 std::optional<Sorted> read_entries(collectives::Team& team, const files::Location& location,
                                    const files::Declared& declared, const dense::Region& region,
-                                   Storage storage, files::Intake* intake) {
+                                   Storage storage, Zeros zeros, files::Intake* intake) {
   const Shape shape{region, declared.row_rank()};
   const files::Share share{team.rank(), team.size()};
   const bool only_if_sparse = storage == Storage::automatic;
+  const auto negative =
+      zeros == Zeros::drop ? files::NegativeZeros::dropped : files::NegativeZeros::kept;
   std::optional<files::Reader> reader;
   std::int64_t expected = 0;
   dense::together(team, [&] {
@@ -30,7 +32,8 @@ std::optional<Sorted> read_entries(collectives::Team& team, const files::Locatio
     if (const std::optional<std::int64_t> listed = reader->listed_entries())
       expected = share.end(*listed) - share.begin(*listed);
     else if (only_if_sparse)
-      reader->read_entries(share, [&](const files::Entries& batch) { expected += batch.size(); });
+      reader->read_entries(
+          share, [&](const files::Entries& batch) { expected += batch.size(); }, negative);
   });
   // A dense file is counted first, so that a full one is never held as entries.
   if (only_if_sparse && !reader->listed_entries() &&
@@ -39,15 +42,18 @@ std::optional<Sorted> read_entries(collectives::Team& team, const files::Locatio
 
   EntryList list(size_of(declared.element));
   dense::together(team, [&] {
-    reader->read_entries(share, [&](const files::Entries& batch) {
-      if (list.empty()) list.reserve(expected + expected / 4);  // With room for evening out.
-      append_batch(batch, list);
-    });
+    reader->read_entries(
+        share,
+        [&](const files::Entries& batch) {
+          if (list.empty()) list.reserve(expected + expected / 4);  // With room for evening out.
+          append_batch(batch, list);
+        },
+        negative);
   });
   reader.reset();
   bool has_wrapped = false;
   Sorted sorted = sort_entries(team, shape, declared.element, std::move(list),
-                               adding(declared.element, &has_wrapped));
+                               adding(declared.element, &has_wrapped), zeros);
   if (declared.element.is_integer() && collectives::max_of_all(team, has_wrapped))
     files::refuse_totals(location, declared);
   if (only_if_sparse && !is_mostly_zero(sorted.count, shape)) return std::nullopt;

@@ -18,7 +18,8 @@ inline bool is_mostly_zero(std::int64_t nonzeros, const Shape& shape) {
 /// nothing unless the array is mostly zero.
 std::optional<Sorted> read_entries(collectives::Team& team, const files::Location& location,
                                    const files::Declared& declared, const dense::Region& region,
-                                   Storage storage, files::Intake* intake = nullptr);
+                                   Storage storage, Zeros zeros = Zeros::drop,
+                                   files::Intake* intake = nullptr);
 
 void write_entries(dense::ArrayFiles& files, const files::Location& location,
                    const files::Declared& declared, const Sorted& matrix,
