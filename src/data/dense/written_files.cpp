@@ -55,7 +55,7 @@ void WrittenFiles::restore(Inputs inputs, const std::vector<std::string>& pages,
     write.shown = moved(write.shown);
   }
   for (std::size_t place = 0; place < list_.size(); ++place) index(place);
-  restored_writes_ = writes_in_snapshot_ = writes_;
+  writes_in_snapshot_ = writes_;
   if (!host_.saves()) {
     // Each run on one machine has stages of its own, to which the files have been brought.
     for (job::Output& write : list_)
@@ -94,7 +94,9 @@ void WrittenFiles::index(std::size_t place) {
 }
 
 /// A job that never saves may still be attached to from a machine that has other files.
-bool WrittenFiles::hashes() const { return host_.saves() || !job_.submitter.addresses.empty(); }
+bool WrittenFiles::hashes() const {
+  return host_.takes_snapshots() || !job_.submitter.addresses.empty();
+}
 
 bool WrittenFiles::is_lent(const std::string& path) const {
   return !job_.submitter.addresses.empty() && !status_if_present(path) &&
@@ -155,16 +157,16 @@ files::Location WrittenFiles::begin_read(const files::WriteTable::Meant& meant) 
   files::Location own = location;
   if (write->is_kept) {
     own.path = find_intact(*write);
-  } else if (host_.outlet() || write->number <= restored_writes_) {
-    // The run that made the restart point may have published a later write since.
-    if (!host_.outlet()) host_.lacks(file.path);
+  } else if (host_.outlet()) {
     throw UserError(fmt::format(
         "cannot read {}: it is a link to {}, which the job wrote. Use one name for both, so that "
         "the file is kept for reading back",
         location.path, file.path));
   } else if (const auto stage = files::Stage::find(write->file);
              stage && stage->size_of(write->file.name)) {
-    own.path = stage->path(write->file.name);  // On one machine it is there or published.
+    own.path = stage->path(write->file.name);
+  } else {
+    own.path = host_.find_published(*write, write->number <= writes_in_snapshot_);
   }
   return own;
 }

@@ -138,7 +138,7 @@ class WrittenFiles {
   std::vector<job::Output> list_;  // The last write of each series.
   std::vector<Page> pages_;
   std::set<std::size_t> changed_pages_;
-  std::int64_t writes_ = 0, writes_in_snapshot_ = 0, restored_writes_ = 0;
+  std::int64_t writes_ = 0, writes_in_snapshot_ = 0;
 
   files::WriteTable table_{job_.submitter.addresses.empty() ? nullptr : host_.lender(),
                            [this](const std::string& path) { return entry_of(path); }};
