@@ -34,10 +34,15 @@ ONE_ROUND = {
     "guards": "if k >= 2 and norm(r) < 1e-9 { break }\nif k >= 300 and max(r) < 1 { break }\nif k > 0 and min(r) < 1e-9 { why = 3; break }",
     "guarded inner": "if k >= 2 and norm[Inner](r) < 1e-9 { break }\nif k >= 2 and max[Inner](old - r) < 1e-11 { why = 2; break }",
     "one guard": "if k >= 2 and norm(r) < 1e-9 { break }\nif max(r) < 1e-9 { why = 2; break }",
+    "nested": "if norm(r) > 0 { if max(r) > 0 { if min(r) > 0 { if sum(r) < 1e-9 { break } } } }",
+    "nested guard": "if k >= 2 { if norm(r) < 1e-9 { break } }\nif max(r) < 1e-9 { why = 2; break }",
+    "assignments": "if any(is_nan(r)) { break }\nwhy = count(r > 1)\nif why < 0 or max(r) < 1e-9 { break }\nwhy += 1\nif min(r) < 0 { break }",
     "all": "if k >= 2 and norm(m) < 1e-9 { break } else if k >= 2 and (rms(r - old) < 1e-9 or max(r) < 0) { why = 2; break }",
 }
-# These could fail, so they stay behind their tests.
-SEVERAL = ["if norm(r) < 1e-9 or sum(7 div int(r + 1)) < 0 { break }",
+# These could fail, or need what a test assigns, so they stay behind it.
+SEVERAL = ["if norm(r) < 1 { why += 1; if why > 900 { break } }\nif max(r + why) > 100 { break }",
+           "if norm(r) < 1e-9 { break }\nwhy += int(norm(r) < 1)\nif max(r + why) > 100 { break }",
+           "if norm(r) < 1e-9 or sum(7 div int(r + 1)) < 0 { break }",
            "if norm(r) < 1e-9 { break } else if sum(7 div int(r + 1)) < 0 { break }"]
 
 

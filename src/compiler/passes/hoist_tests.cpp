@@ -41,15 +41,22 @@ class Hoister {
 
       Block moved;
       Block* const onward = way_on(*test);
-      if (onward && onward->empty())
-        take_reductions(block, at + 1, companions, Wanted::usually, moved);
+      if (only_computes(block, at)) take_those_after(block, at, companions, moved);
       for (Block* branch : {&test->then, &test->otherwise}) {
         const bool is_else = branch == &test->otherwise;
         if (branch == onward || only_computes(*branch) || (is_else && is_another_test(*branch)))
           take_reductions(*branch, 0, companions,
                           branch == onward || is_else ? Wanted::usually : Wanted::perhaps, moved);
       }
-      block.insert(block.begin() + at, moved.begin(), moved.end());
+      if (moved.empty()) continue;
+      // Beside their companions, they can pass an earlier test together.
+      const Effects effects = effects_.of(Statement{Scope{.body = moved}});
+      std::size_t place = at;
+      while (place > 0 && block[place - 1].as<Scalar>() &&
+             !conflict(effects_.of(block[place - 1]), effects))
+        --place;
+      block.insert(block.begin() + place, moved.begin(), moved.end());
+      at = place;
     }
   }
 
@@ -198,12 +205,13 @@ class Hoister {
   }
 
   /// As the operand of `and` does. A branch that also prints or stores may be rare, and its
-  /// reductions dear.
+  /// reductions dear. What a test does on its way out of the loop does not count.
   bool only_computes(std::span<const Statement> statements, std::size_t at) const {
     const Statement& statement = statements[at];
     if (plain_reduction(statement) || statement.as<TestPattern>()) return true;
     if (const auto* test = statement.as<If>())
-      return only_computes(test->then) && only_computes(test->otherwise);
+      return (leaves(test->then) || only_computes(test->then)) &&
+             (leaves(test->otherwise) || only_computes(test->otherwise));
     return statement.as<Scalar>() || statement.as<Round>() || makes_temporary(statements, at);
   }
   bool only_computes(std::span<const Statement> statements) const {
@@ -379,6 +387,25 @@ class Hoister {
           });
     moved.insert(moved.end(), block.begin() + first, block.begin() + end);
     block.erase(block.begin() + first, block.begin() + end);
+  }
+
+  /// Those that follow the test at `at`, and perhaps some assignments that they do not need.
+  void take_those_after(Block& block, std::size_t at, const Companions& companions, Block& moved) {
+    const Block* const onward = way_on(*block[at].as<If>());
+    const bool is_bare_exit = onward != nullptr && onward->empty();
+    Effects passed = is_bare_exit ? Effects() : effects_.of(block[at]);
+    for (std::size_t first = at + 1; first < block.size(); ++first) {
+      const auto needs_passed = [&](const Statement& statement) {
+        return std::ranges::any_of(effects_.of(statement).variables.read, [&](VariableId id) {
+          return passed.variables.written.contains(id);
+        });
+      };
+      const std::size_t end = movable_end(block, first, companions, Wanted::usually);
+      if (end > first && std::none_of(block.begin() + first, block.begin() + end, needs_passed))
+        return take_reductions(block, first, companions, Wanted::usually, moved);
+      if (!block[first].as<Scalar>()) return;
+      passed.merge(effects_.of(block[first]));
+    }
   }
 
   Program& program_;
