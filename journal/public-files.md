@@ -23,9 +23,26 @@ Every failure was a refusal. Those mended were full SEED volumes, the last recor
 Saving samples again in 273 ways (CSV, tabs, spaces, plain numbers, Matrix Market, parameters and lists) showed one silent misreading: plain numbers with a separator after each row got a column of NaNs.
 That looks the same as a last column with no values. Refusing both was the other option, but programs that print `"%g,"` are common, and an empty column is not.
 
-## The differences, looked at again
-After the readers were made stricter, the files of segyio's and ObsPy's repositories, and Debian 12's SciPy, were read again. ObsPy itself could not be installed, so its files were compared with 074b70fd, which had equalled it.
-pandas's files were not to be had, so its 48 tables were not read again; the tables that Debian's packages had put on the machine took their place.
+## Read again
+After the readers were made stricter, the files were compared again in the same way. ObsPy 1.5.1 was built from its repository, and the other libraries were Debian 12's.
+A miniSEED channel with gaps was compared piece by piece, through `from=` and `seconds=`.
+
+| Format, and whose files | Files that the library reads | Arrays | Files that are equal |
+|---|--:|--:|--:|
+| miniSEED and full SEED, ObsPy's | 112 | 192 | 107 |
+| SAC with its numeric headers, ObsPy's | 17 | 1,513 | 17 |
+| SEG-Y, ObsPy's; and segyio 1.8.3's, with all trace headers and the cubes | 33 | 85 | 32 |
+| Seismic Unix, likewise | 5 | 7 | 5 |
+| MATLAB, SciPy's | 57 | 82 | 54 |
+| NetCDF-3, netCDF 4.9.0's and SciPy's | 11 | 429 | 10 |
+| NetCDF-4, netCDF 4.9.0's | 18 | 2,204 | 15 |
+| Plain numbers against `loadtxt`: ObsPy's, and those of Debian's packages | 116 | 116 | 116 |
+| CSV against pandas: Matplotlib's, and the other tables on the machine | 42 | 88 | 36 |
+
+**Not read again:** pandas's own CSV files, since its repository was too large to fetch and Debian's package leaves them out. [Tables that R wrote](tables-line-by-line.md#what-r-itself-wrote) took their place.
+And only 11 NetCDF-3 files were found, where the first reading had 14; it had not listed them.
+
+It found [eleven files that were refused needlessly](bugs/public_files_needlessly_refused.md), which are now among the equal. These are all the others:
 
 | Case | Who is right |
 |---|---|
@@ -33,13 +50,16 @@ pandas's files were not to be had, so its 48 tables were not read again; the tab
 | The cube of one crossline | Tessel keeps inlines by crosslines. segyio does not agree with itself: `from_array` of the shape (4, 1, 5) comes back from `cube` as (1, 4, 5) |
 | SEG-Y formats 6, 9, 10 and 11 | Tessel: they equal the survey that they were made from. segyio 1.8.3 does not know them, and gives other samples |
 | SEG-Y format 4, and an unstated number of text headers | Refused. segyio 1.8.3 opens both, but has no rule for either |
-| The miniSEED record that states no encoding | [Mended](bugs/lone_miniseed_record_is_called_damaged.md). Its length and first samples are those that ObsPy's test expects. Every other miniSEED, SAC and SEG-Y file of ObsPy's reads as before |
 | Two damaged miniSEED files | Still refused. ObsPy drops a part of them |
-| Two channels with odd bytes in their names | They are read. Only ObsPy's shortened names for them are not known |
-| Two MATLAB files with tags that the format does not allow | Still refused, since matio cannot read them. [One gave zeros](bugs/matlab_name_in_utf_8_gives_zeros.md) if it was not asked for by name. The other 52 numeric variables equal SciPy's |
+| A channel with a byte in its name that is not ASCII | It is read. Only ObsPy's shortened name for it is not known |
+| Two files whose records overlap and disagree | ObsPy gives two traces for one time, which one array cannot hold. That stretch is refused without `fill` |
+| Two MATLAB files with tags that the format does not allow | Still refused, since matio cannot read them. [One gave zeros](bugs/matlab_name_in_utf_8_gives_zeros.md) if it was not asked for by name. |
 | Four fields of one name | Unchanged. SciPy makes up names for the others |
-| A header that is a cell short | `row_names=skip` reads that form |
-| Debian's tables | 50 columns equal pandas's. Four files have `#` comments, which pandas takes for rows by default. One has short rows, and is refused |
+| Two float32 variables with a float64 scale | Tessel. NumPy 1 rounds them, as above |
+| A NetCDF-4 variable that was never written, with filling off | Tessel gives zeros, as h5py does. netCDF4 gives whatever was in its memory |
+| Two files with the largest 64-bit integers | Refused as `f64`, which would round them |
+| Four of NumPy's tables | Tessel. They have `#` comments, which pandas takes for rows |
+| Two tables with short rows | Refused, by the line. pandas fills them up |
 
 ## Speed
 Processor seconds, the best of three, on a busy machine. Ours is the whole command on one process: it reads the file into `[0..?]` and adds it up. The library's is the same inside a running Python. Sums agreed.

@@ -41,12 +41,13 @@ These are read in the usual way, without a refusal, since the ordinary case look
 | An empty line in a table of one column | No row, as in pandas. `empty_rows=nan` makes it one |
 | 0 above one column of integers, or below a comment | A row, though it may be the name of a Series |
 | A total whose label is in another language, in a column of names | A row |
-| A matrix with R's row numbers, written with `quote=FALSE` and no name above them | Its names are a title, and the numbers its first column |
+| A matrix with row numbers that have no cell in the header, between spaces and without quotes | Its names are a title, and the numbers its first column |
+| A matrix whose columns are named by bare numbers, such as years | Those are its first row |
 | A comment of as many words as there are columns, with the wanted name among them | The header, unless it reads as a sentence, another line has that name elsewhere, or it starts with a capital and a list of as many words follows |
 | A header that reads as a sentence, below such a title that does not | A remark |
 
 ## What the seeded test found
-`tests/files/test_random_tables.py` writes 3,000 tables, by pandas itself and as people and R do. R was not run; its forms follow its manual. It found two mistakes in the first version:
+`tests/files/test_random_tables.py` writes 3,000 tables, by pandas itself and as people and R do. Its forms of R follow R's manual. It found two mistakes in the first version:
 - With tabs, R's row name and one empty cell gave the row the header's width when it was cut at spaces, and the columns moved. Rows that all have one tab more than the header are no longer cut so.
 - A title of three words above three columns passed for their names, so pandas's `0 1 2` below it was a row.
 
@@ -60,6 +61,11 @@ Of the first 4,000, the new reader misread one and needlessly refused 109. Most 
 - With `row_names=skip`, the title `Survey 2020` was a named row. A matrix's rows may now be named only by numbers.
 
 The one misreading is the last row of the table above, which the writer no longer makes. Of 28,000 tables, none is now misread, and one is refused although the writer saw no doubt: the legend `# g, km`, whose name is a unit too.
+
+## What R itself wrote
+R 4.2 then wrote 56 of its own data sets in seven ways. Each was read by its columns' names, and as a matrix if it was all numbers: 707 readings.
+By name none was wrong. As a matrix 61 were, since the seeded test had always put R's row numbers in quotes, and never named a column by a number. Three are left, all of the kind that has bare numbers for names.
+Of the 51 that are refused, 21 ask for such names and are told to add `header=line1`. The others are matrices with such names, or with text for their rows' names.
 
 Wrong guess: that an empty file could stand for an array without elements. It is also what a failed export leaves.
 

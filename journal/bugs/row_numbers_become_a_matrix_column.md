@@ -4,7 +4,7 @@
 
 **Cause.** Only pandas's header `,0,1` was known. `,a,b` passed for a title.
 
-**Fix.** A header without a name for the first column is refused. `row_names=skip` and `row_names=none` now serve plain numbers too.
+**Fix.** A header without a name for the first column is refused. So is a first line of labels, such as `,5,10` or `"5","10"` above bare numbers. `row_names=skip` and `row_names=none` now serve plain numbers too.
 
 **Cost.** A table whose first column is data, and has no name, needs the option.
 

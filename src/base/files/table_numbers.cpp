@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/files/table_words.h"
 
@@ -125,34 +126,58 @@ bool is_bare_integer(std::string_view cell) {
 }
 
 /// pandas and R leave the column of the rows' names or numbers without a name. R may give it no
-/// cell either, but puts those numbers in quotes.
+/// cell either. Such a header is told from a title by quotes, by its separators, or as V1 V2.
 void expect_no_row_names(TopLines& top, std::size_t index, const TableLayout& layout) {
-  if (index == 0 || layout.width == 1 || layout.stated.has_row_names) return;
-  const Cells names = names_in(top.at(index - 1)->text, layout.separator);
-  const std::string& row = top.at(index)->text;
+  const auto rows = top.sample_from(index);
+  while (index > 0 && is_blank(top.at(index - 1)->text)) --index;
+  if (index == 0 || rows.empty() || layout.width == 1 || layout.stated.has_row_names) return;
+  const std::string& above = top.at(index - 1)->text;
+  const Cells names = is_comment(above) ? Cells() : names_in(above, layout.separator);
+  const std::string_view row = rows[0];
   const auto named = std::ssize(names) - std::ranges::count(names, "");
-  if (named + 1 == std::int64_t(layout.width) &&
-      (names[0].empty() || (row.starts_with('"') && std::ranges::count(row, '"') == 2)))
+  if (named + 1 != std::int64_t(layout.width)) return;
+  const bool is_quoted = row.starts_with('"') && std::ranges::count(row, '"') <= 2 * named;
+  const auto ends_in_a_value = [&](std::string_view line) { return line[line.find_last_not_of(' ')] != layout.separator; };
+  const bool is_list = named > 1 && layout.separator != ' ' &&
+                       above.find(std::string{layout.separator, ' '}) == kNone;
+  if (names[0].empty() || names[0] == "V1" || is_quoted || (is_list && !names.back().empty() && std::ranges::any_of(rows, ends_in_a_value)))
     throw Malformed(fmt::format(
         "line {} has no name for the first column, which may only number the rows, as pandas and R "
         "do. Add :row_names=skip to the path if so, and otherwise :row_names=none",
         index));
 }
 
+/// As the labels of a grid's columns do.
+bool rises(std::span<const std::string_view> cells) {
+  std::vector<double> values;
+  std::string buffer;
+  for (const std::string_view cell : cells)
+    values.push_back(real_in(respelled(cell, buffer)).value_or(NAN));
+  return std::ranges::adjacent_find(values, std::not_fn(std::less())) == values.end();
+}
+
 void expect_no_column_numbers(TopLines& top, std::size_t index, const TableLayout& layout) {
   const auto lines = top.sample_from(index);
   const Cells cells = cells_of(lines[0], layout.separator);
-  if (cells.size() > 1 && cells[0].empty() && counts_up({cells.begin() + 1, cells.end()}, 0) &&
-      is_bare_integer(cells[1]))
+  if (is_below_names(top, index, layout)) return;
+  if (cells.size() > 1 && cells[0].empty() && (cells.size() > 2 || cells[1] == "0") &&
+      rises(std::span(cells).subspan(1)))
     throw Malformed(fmt::format(
         "line {} seems to number the columns, as pandas does. Save the table with header=False, "
         "index=False, or add :header=numbers,row_names=skip to the path; or :header=none if it is "
         "a row",
         index + 1));
-  if (lines.size() > 1 && !is_below_names(top, index, layout) &&
-      may_number_the_columns(lines, layout.separator))
+  // R puts names in quotes, and numbers not.
+  const bool needs_no_quotes =
+      std::ranges::all_of(cells, [](auto cell) { return real_in(cell).has_value(); });
+  const auto is_all_quoted = [&](std::string_view line) {
+    return std::ranges::count(line, '"') == 2 * std::ssize(cells);
+  };
+  if (lines.size() > 1 &&
+      (may_number_the_columns(lines, layout.separator) ||
+       (is_all_quoted(lines[0]) && !is_all_quoted(lines[1]) && needs_no_quotes)))
     throw Malformed(
-        fmt::format("line {} may be a row, or may number the columns, as pandas does. Add "
+        fmt::format("line {} may be a row, or may number the columns, as pandas and R do. Add "
                     ":header=none to the path if it is a row, and otherwise :header=numbers",
                     index + 1));
 }
@@ -221,7 +246,7 @@ TableCursor::Place find_numbers(TopLines& top, TableLayout& layout) {
   const std::size_t first_row = account_for_titles(top, *index, layout);
   if (stated.has_column_numbers == true) {
     layout.is_width_settled = names_every_column(top.at(*index)->text, layout);
-    if (top.at(*index + 1) != nullptr) expect_no_row_names(top, *index + 1, layout);
+    expect_no_row_names(top, *index + 1, layout);
     return top.at(*index)->after;
   }
   if (!stated.has_column_numbers) expect_no_column_numbers(top, *index, layout);
