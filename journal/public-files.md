@@ -37,12 +37,12 @@ A miniSEED channel with gaps was compared piece by piece, through `from=` and `s
 | NetCDF-3, netCDF 4.9.0's and SciPy's | 11 | 429 | 10 |
 | NetCDF-4, netCDF 4.9.0's | 18 | 2,204 | 15 |
 | Plain numbers against `loadtxt`: ObsPy's, and those of Debian's packages | 116 | 116 | 116 |
-| CSV against pandas: Matplotlib's, and the other tables on the machine | 42 | 88 | 36 |
+| CSV against pandas: Matplotlib's, and the other tables on the machine | 42 | 88 | 35 |
 
 **Not read again:** pandas's own CSV files, since its repository was too large to fetch and Debian's package leaves them out. [Tables that R wrote](tables-line-by-line.md#what-r-itself-wrote) took their place.
 And only 11 NetCDF-3 files were found, where the first reading had 14; it had not listed them.
 
-It found [eleven files that were refused needlessly](bugs/public_files_needlessly_refused.md), which are now among the equal. These are all the others:
+It found [ten files that were refused needlessly](bugs/public_files_needlessly_refused.md), which are now among the equal. These are all the others:
 
 | Case | Who is right |
 |---|---|
@@ -59,7 +59,7 @@ It found [eleven files that were refused needlessly](bugs/public_files_needlessl
 | A NetCDF-4 variable that was never written, with filling off | Tessel gives zeros, as h5py does. netCDF4 gives whatever was in its memory |
 | Two files with the largest 64-bit integers | Refused as `f64`, which would round them |
 | Four of NumPy's tables | Tessel. They have `#` comments, which pandas takes for rows |
-| Two tables with short rows | Refused, by the line. pandas fills them up |
+| Two tables with short rows, and one with a quote that is not closed | Refused, by the line. pandas reads on without a word |
 
 ## Speed
 Processor seconds, the best of three, on a busy machine. Ours is the whole command on one process: it reads the file into `[0..?]` and adds it up. The library's is the same inside a running Python. Sums agreed.

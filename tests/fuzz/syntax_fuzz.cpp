@@ -5,9 +5,9 @@
 extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   using namespace tessel;
   Sources sources;
-  sources.push_back({"fuzz.tsl", std::string(data, size)});
+  const FileId file = sources.add({"fuzz.tsl", std::string(data, size)});
   std::vector<Diagnostic> diagnostics;
-  static_cast<void>(syntax::parse(sources, FileId{0}, diagnostics));
+  static_cast<void>(syntax::parse(sources, file, diagnostics));
   for (const Diagnostic& diagnostic : diagnostics) render(sources, diagnostic);
   return 0;
 }

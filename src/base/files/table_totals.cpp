@@ -49,8 +49,11 @@ void Totals::see_row(std::string_view row, const Cells& cells, const Cells& firs
   for (std::size_t i = 0; i < cells.size(); is_leading = is_leading && cells[i].empty(), ++i) {
     if (cells[i].size() < 3 || starts_as_number(cells[i])) continue;
     const Summary summary = summary_in(cells[i]);
-    if (summary == Summary::none) continue;
     const std::string_view first = i < first_row.size() ? first_row[i] : "";
+    if (summary == Summary::none) {
+      if (starts_as_number(first) && is_text(cells[i])) mixed_columns_.insert(i);
+      continue;
+    }
     const bool is_remark = std::ranges::count(cells[i], ' ') > 1 && !is_leading &&
                            std::ranges::none_of(std::span(cells).subspan(i), is_number);
     const bool is_usual =
@@ -59,7 +62,9 @@ void Totals::see_row(std::string_view row, const Cells& cells, const Cells& firs
     if (is_remark || is_usual) continue;
 
     const Text label{line, std::string(cells[i])};
-    if (is_number(first) || (is_leading && i > 0 && !first_row[0].empty())) refuse(label);
+    if ((is_number(first) && !mixed_columns_.contains(i)) ||
+        (is_leading && i > 0 && !first_row[0].empty()))
+      refuse(label);
     // Further along a row, a word that comes again is one of its column's values.
     if (++labels_ == 1 || is_leading) last_label_ = label;
     if (summary != Summary::total) continue;

@@ -20,6 +20,7 @@ class Totals {
   [[noreturn]] static void refuse(const Text& label);
 
   Text last_row_, last_label_, leading_total_;
+  std::set<std::size_t> mixed_columns_;  // They began with a number, but have had other text.
   std::int64_t labels_ = 0, totals_ = 0;
 };
 
