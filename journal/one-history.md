@@ -69,9 +69,8 @@ Its first 20,000 seeds found four bugs:
 
 `tests/faults/test_simulated_histories.py` takes these fixes and the earlier ones out, one at a time, and the simulator must object.
 
-The referee excuses three things, which the system cannot tell or do:
-- An output directory that comes back with the job's present count, or none, passes for one that its user has changed. The lost files are named, and the status is 0.
-- So may one from another fork, if the job's directory has been restored too.
+The referee excuses two things, which the system cannot tell or do:
+- A count gives away only an output directory that is behind the publisher's present log. One that is ahead of it, or from before the job's last finish, passes for one that its user has changed. The status is then 0, and the referee demands that each wrong file be named.
 - If others add to an HDF5 file that a job wrote as it failed, and the job is then resumed without a change, those writes stand. A later change follows them, which may be too late.
 
 The run itself is a sketch there, as are the coordinator's placing of a change and the refusal of a copy whose original still exists. `tests/unit/simulator/tuning_test.cpp` and `tests/launch/test_random_lives.py` run the real ones.

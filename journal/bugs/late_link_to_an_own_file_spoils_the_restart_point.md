@@ -1,13 +1,13 @@
-# A link that is made after a write spoils the restart point
+# A link that was made after a write spoiled the restart point
 
-**Showed.** A job on one machine writes a file. Somebody then makes a link to it, and the resumed job reads the file by that name. It ends with 75, and must start from the beginning. The answer is right.
+**Found by.** A review of [restart points](../restart-points.md).
 
-**Cause.** At the write nothing showed that the job might read the file, so the point has no copy. The published file may have a later write's values.
+**Showed.** A job on one machine wrote a file. Somebody then made a link to it, and the resumed job read the file by that name. It ended with 75, and removed its point.
 
-**Fix.** Open. The publisher's log now says which write a file holds, but the workers do not ask it. Make the link before the job starts, or use one name.
+**Cause.** At the write nothing showed that the job might read the file, so the point had no copy. The published file might have had a later write's values.
 
-**Cost.** The iterations already made.
+**Fix.** Writes on one machine have hashes now, so the worker can tell. It gives the point a second name for the file, in case the job replaces that and is then killed. If the values are gone, the point is kept and the command refused.
 
-**Test.** In `tests/launch`, test_one_machine.py: `test_it_outlasts_reading_a_file_back_through_a_link`.
+**Cost.** None beyond [the hashes](restored_finished_job_on_one_machine_starts_over.md).
 
-**Found by** a review of [restart points](../restart-points.md).
+**Test.** `test_it_outlasts_reading_a_file_back_through_a_link` in `tests/launch/test_one_machine.py`.

@@ -327,11 +327,37 @@ def test_nor_is_it_applied_to_its_own_result(tessel, tmp_path, options):
 
 
 @on_one_and_on_two
-def test_a_requeued_script_repeats_no_stage_and_drops_none(tessel, machines):
+def test_a_requeued_sweep_gives_each_output_its_own_value(tessel, tmp_path, machines):
+    tessel.write("tunable limit = 0\nvar u: [0..9] int\niterate k in 0..limit { u += 1 }\nfor i in 0..2 { u += 0 }\noutput u")
+    for requeues, limit in (0, 1), (0, 2), (1, 1), (1, 2):
+        run(tessel, *machines, f"--set=limit={limit}", f"--output={limit}", env={"SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": str(requeues)})
+        assert np.load(tmp_path / f"{limit}/u.npy")[0] == limit
+
+
+@pytest.mark.parametrize("body", ["iterate k in 0..n { u += 600 div n + held(k) }", "iterate k in n..300 { u += 1 + held(k - n) }",
+                                  "iterate k in 0..n { u += held(k) + 1 }\niterate k in 0..n { u += 1 }",
+                                  "iterate k in 0..200 { u += held(k) }\neach s in 0..n { u += 1 }"])
+def test_on_one_machine_any_other_raised_number_holds_from_the_start(held, body):
+    held.write(f"tunable n = 100\nvar u: [0..9] int\n{body}\nprint max(u)")
+    run_and_kill(held, 1, *ONE_MACHINE)
+    held.allow()
+    held.submit(*ONE_MACHINE).wait()
+    assert held.submit(*ONE_MACHINE, "--set=n=120").wait().stdout == held.tessel("run", "held.tsl", "--set=n=120").stdout
+
+
+def test_so_does_any_value_once_the_restart_point_is_removed(held):
+    held.write("tunable n = 1\nvar u: [0..9] int\niterate k in 0..200 { u += n + held(k); print max(u) }")
+    run_and_kill(held, 1, *ONE_MACHINE)
+    shutil.rmtree(held.job / "restart.point")
+    held.allow()
+    assert held.submit(*ONE_MACHINE, "--set=n=2").wait().stdout.split() == [str(2 * k + 2) for k in range(200)]
+
+
+def test_a_requeued_script_repeats_no_stage_and_drops_none(tessel):
     tessel.write("tunable gain = 0\nvar u: [0..9] int\niterate k in 0..3 { u += 1 }\nprint gain * max(u)")
     for requeues, gain, printed_gain in (0, 1, 1), (0, 2, 2), (1, 1, 2), (1, 2, 2), (1, 1, 1):
         slurm = {"SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": str(requeues)}
-        assert run(tessel, *machines, f"--set=gain={gain}", env=slurm).stdout == f"{3 * printed_gain}\n"
+        assert run(tessel, *SIMULATED, f"--set=gain={gain}", env=slurm).stdout == f"{3 * printed_gain}\n"
 
 
 @on_one_and_on_two
@@ -340,3 +366,59 @@ def test_a_job_that_fails_in_its_first_added_iteration_can_be_mended(tessel, mac
     run(tessel, *machines)
     run(tessel, *machines, "--set", "limit=40", status=1)
     assert run(tessel, *machines, "--set", "most=40").stdout == "40\n"
+
+
+@pytest.mark.parametrize("outer, settings, total", [("iterate", [], 90), ("each", [], 90), ("iterate", ["--set=passes=2"], 150)])
+def test_a_raised_inner_limit_counts(tessel, outer, settings, total):
+    tessel.write(f"tunable limit = 60, passes = 1\nvar u: [0..9] int\n{outer} s in 0..passes {{\n"
+                 "var p: [0..9] int\niterate k in 0..limit { p += 1 }\nu += p\n}\nprint max(u)")
+    run(tessel, *SIMULATED)
+    assert run(tessel, *SIMULATED, "--set=limit=90", *settings).stdout == f"{total}\n"
+
+
+COUNTING = 'tunable limit = 100\nvar u: [0..9] int\nwrite u to "first.npy"\niterate k in 0..limit { u += 1 + held(k); print k }\nprint "done"'
+
+
+def test_a_limit_that_is_raised_while_a_lost_output_is_computed_takes_the_end_back(held):
+    held.write(COUNTING)
+    held.allow()
+    held.submit(*SIMULATED).wait()
+    for name in "out/first.npy", "events":
+        (held.directory / name).unlink()
+    held.tessel.write("", "trace")
+    held.allow(0)
+    run_and_kill(held, 1, *SIMULATED)
+    held.allow()
+    assert held.submit(*SIMULATED, "--set=limit=120").wait().stdout.split() == [*map(str, range(120)), "done"]
+
+
+def test_a_backup_that_is_unpacked_over_its_job_is_refused(held):
+    held.write(COUNTING)
+    held.allow()
+    held.submit(*SIMULATED).wait()
+    held.wait_until_gone()
+    shutil.copytree(held.job, held.directory / "backup")
+    held.submit(*SIMULATED, "--set=limit=110").wait()
+    held.wait_until_gone()
+    shutil.copytree(held.directory / "backup", held.job, dirs_exist_ok=True)
+    assert "from one backup" in held.submit(*SIMULATED, "--set=limit=120").wait(75).stderr
+
+
+def test_outputs_on_one_machine_are_known_by_their_contents(tessel, tmp_path):
+    tessel.write('var u: [0..200000] f64\niterate k in 0..9 { u += 1 }\nwrite u to "u.npy"\nwrite u to "u.h5"')
+    run(tessel, "--pieces")
+    Path(shutil.copy(tmp_path / "u.npy", tmp_path / "copy")).rename(tmp_path / "u.npy")
+    assert "to run it afresh" in run(tessel, "--pieces").stderr
+    piece = next(tmp_path.glob("u.h5.pieces/**/0-*.h5"))
+    piece.unlink()
+    run(tessel, "--pieces")
+    assert piece.exists()
+
+
+def test_a_result_that_rests_on_a_removed_input_says_so(tessel, tmp_path):
+    tessel.write('var t = 0.0\nfor p in glob("s*.npy") { input a: [0..?] f64 from p; t += sum(a) }\nprint t')
+    for name in "s1", "s2":
+        np.save(tmp_path / name, [1.0])
+    run(tessel)
+    (tmp_path / "s2.npy").unlink()
+    assert "s2.npy, which is no longer there" in run(tessel).stderr

@@ -183,6 +183,18 @@ def test_a_copy_of_the_directory_is_refused_while_the_original_is_there(held):
     assert held.tessel(*copy).stdout == printed() and held.events("resumed")[-1]["iteration"] > 0
 
 
+def test_a_fresh_job_in_what_is_left_of_a_copy_leaves_the_original_alone(held):
+    held.write('var u, v: [0..9] int = 1\nwrite u to "u.npy"\niterate k in 0..300 { u += held(k) }\nread v from "u.npy"\nprint sum(u + v)')
+    run_and_kill(held, 1, *SIMULATED, "--scratch", "scratch")
+    held.allow()
+    for path in shutil.copytree(held.job, held.directory / "trial").iterdir():
+        if path.is_file() and path.name != "places":
+            path.unlink()
+    (held.directory / "trial/places.workers").mkdir(exist_ok=True)
+    held.tessel("run", "held.tsl", "--job", "trial", "--output", "elsewhere", *SIMULATED)
+    assert held.submit(*SIMULATED, "--scratch", "scratch").wait().stdout == "18\n"
+
+
 def test_so_is_a_second_copy_once_the_first_has_taken_its_place(held):
     run_and_kill(held, 1, *SIMULATED, "--scratch", "scratch")
     held.allow()

@@ -5,6 +5,7 @@ import pytest
 
 from held import printed
 from lives import ONE_MACHINE, run_and_kill, step_until_saved
+from support import wait_until
 from test_moves import PROGRAM, make_project, results_in, submit
 from test_reruns import another_build
 
@@ -65,11 +66,17 @@ def test_a_run_from_the_start_repeats_the_changes(held):
     assert held.submit(*ONE_MACHINE).wait().stdout == first == f"{np.load(held.out / 'u.npy')[0]}\n"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/late_link_to_an_own_file_spoils_the_restart_point.md")
-def test_it_outlasts_reading_a_file_back_through_a_link(held):
-    held.write('var u, v: [0..9] int = 5\nwrite u to "u.npy"\niterate k in 0..300 { u += 1 + held(k) }\nread v from "link.npy"\nprint max(u - v)')
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_it_outlasts_reading_a_file_back_through_a_link(held, is_rewritten):
+    held.write('var u, v: [0..9] int = 5\nwrite u to "u.npy"\niterate k in 0..300 { u += 1 + held(k) }\n'
+               'read v from "link.npy"\nwrite u to "u.npy"\nprint max(u - v)\nassert held(max(u)) == 0')
     run_and_kill(held, 1, *ONE_MACHINE)
     (held.directory / "link.npy").symlink_to("out/u.npy")  # After the write, so the job has kept no copy.
+    if is_rewritten:
+        held.allow(300)
+        run = held.submit("--save-period", 3600)
+        wait_until(lambda: run.stdout, "the second write")
+        held.kill_everything()
     held.allow()
     assert held.submit(*ONE_MACHINE).wait().stdout == "300\n"
 
@@ -108,3 +115,12 @@ def test_a_job_in_its_old_place_does_not_release_its_build(held, tessel):
     held.allow()
     run.wait()
     assert list(held.directory.glob("builds/*.jobs/*"))
+
+
+def test_a_stop_leaves_no_copy_of_what_members_have_read_back(held):
+    held.write('each s in 0..2 {\nvar u, v: [0..9] int = s\nwrite u to "u{s}.npy"\nread v from "u{s}.npy"\nprint max(v) + held(max(v))\n}')
+    run = held.submit()
+    wait_until(held.trace, "a member")
+    held.tessel("stop", "job")
+    run.wait(75)
+    assert not list(held.out.glob(".partial-*"))

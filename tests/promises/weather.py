@@ -15,9 +15,11 @@ slow   A machine straggles, and a worker may be killed as it is replaced. The jo
 late   All is killed, and resumed with `--accept-older`, but some machines come late. The job may not go back.
 """
 
+import json
 import signal
 import time
 from dataclasses import dataclass
+from pathlib import Path
 from random import Random
 
 from promises import stopping
@@ -132,12 +134,22 @@ class Weather:
             self._await(lambda: False, "the end, with every fault cured")
         if not world.went_wrong() and world.setup.again:
             world.wait(lambda: not world.client.tessel.processes(), 10)
-            self.before_second_run()
+            must_compute, began = self.before_second_run(), time.time()
             world.submit()
             self._await(lambda: False, "the end of a second run")
+            if must_compute and not any(event["time"] > began for event in world.events("started") + world.events("resumed")):
+                world.find("second run", "it computed nothing")
 
     def before_second_run(self):
-        """A finished job computes again only if this takes a result away."""
+        """A finished job computes again only if this takes a result away, and says so. That of its last write makes it repeat its end,
+        unless it reads its own files."""
+        path = self.world.directory / "job" / "summary.json"
+        summary = json.loads(path.read_text()) if path.exists() else {"contents": []}
+        last = max(summary["contents"], key=lambda write: write["number"], default=None)
+        if not last or summary["reads_own_files"] or last["iteration"] < summary["iterations"]:
+            return False
+        (self.world.directory / "out" / Path(last["file"]["path"]).name).unlink()
+        return True
 
     def _is_over(self):
         return self.world.finished() or self.world.went_wrong()

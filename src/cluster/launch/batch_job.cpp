@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/ledger.h"
+#include "cluster/launch/restart/points.h"
 #include "cluster/life/changes.h"
 
 namespace tessel::launch {
@@ -36,6 +37,7 @@ bool join_batch_job(Request& request) {
   if (!job || !Ledger::find(request.job_directory).has_keeper() ||
       std::ranges::any_of(job->at("command").get<std::vector<std::string>>(), names_machines))
     return false;
+  request.joins_batch_job = true;
   request.machines.launcher = Launcher::user;
   request.machines.count = job->at("machines");
   if (request.machines.spares == 0) request.machines.spares = job->at("spares");
@@ -63,6 +65,10 @@ void keep_changes_if_requeued(Request& request) {
   const std::optional<Json> job = ledger ? ledger->description() : std::nullopt;
   if (!job || std::ranges::none_of(
                   notes, [&](const std::string& note) { return note.starts_with(command); }))
+    return;
+  // A script may also try one value after another. Those commands do not go on with the same job.
+  if (job->at("output") != request.job.output_directory ||
+      (!job->value("checkpoints", false) && !RestartPoints::is_one_in(*ledger->folder())))
     return;
   const life::Values latest =
       life::latest_values(job->at("parameters"), life::changes_in(ledger->book()));

@@ -21,6 +21,10 @@ namespace {
 
 constexpr char kEarlierOutputs[] = "outputs.earlier", kDoubtedInputs[] = "inputs.doubted";
 
+/// The lines of a job that has failed, and the names of the inputs that it read after them.
+constexpr char kLastInputs[] = "inputs.last";
+using LastInputs = std::pair<std::int64_t, std::set<std::string>>;
+
 files::Names outputs_of_all_runs(const Ledger& ledger, const job::Summary& summary) {
   const auto earlier =
       encoding::decode<files::Names>(ledger.folder()->read(kEarlierOutputs).value_or(""));
@@ -129,10 +133,16 @@ void require_unchanged_inputs(const Request& request, bool has_results) {
 
 void doubt_inputs(const Ledger& ledger) {
   job::Inputs inputs = ledger.inputs().read();
-  if (inputs.empty()) return;
+  const std::int64_t lines = ledger.log_length().lines;
+  job::Inputs firm = ledger.folder()->read(Ledger::kPrinted) == "" ? job::Inputs() : inputs;
+  if (const auto last = decode_sealed<LastInputs>(ledger.folder()->read(kLastInputs).value_or("")); last && last->first == lines)
+    for (const std::string& name : last->second) firm.erase(name);
+  if (firm.size() == inputs.size()) return;
   inputs.merge(doubted_inputs(*ledger.folder()));
   ledger.folder()->replace(kDoubtedInputs, encode_sealed(inputs));
   ledger.inputs().clear();
+  for (const auto& [name, input] : firm) ledger.inputs().add(input);
+  ledger.inputs().sync();
 }
 
 job::Inputs outdated_inputs(const Request& request) {
@@ -176,10 +186,19 @@ std::optional<std::string> HeardInputs::hear(const std::vector<job::Input>& inpu
     if (const auto old = outdated_.find(input.name());
         old != outdated_.end() && old->second.hash == input.hash)
       return job::refusal_of(input);
-    if (known_.emplace(input.name(), input).second) unlisted_.push_back(input);
+    if (!known_.emplace(input.name(), input).second) continue;
+    unlisted_.push_back(input);
+    after_last_line_.insert(input.name());
   }
   list_all();
   return std::nullopt;
+}
+
+void HeardInputs::note_failure(const Ledger& ledger) const try {
+  if (!after_last_line_.empty())
+    ledger.folder()->replace(kLastInputs, encode_sealed(LastInputs(ledger.log_length().lines, after_last_line_)));
+} catch (const WorldError&) {
+  return;
 }
 
 bool HeardInputs::list_all() {

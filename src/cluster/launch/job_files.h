@@ -17,8 +17,8 @@ void require_unchanged_inputs(const Request& request, bool has_results);
 job::Inputs changed_among(const job::Inputs& inputs, const Request& request);
 /// Those that a finished job has read and then replaced.
 job::Inputs replaced_inputs(const Ledger& ledger, const job::Summary& summary);
-/// For a job that has failed before it printed anything, whose user may mend a bad input. From now
-/// on its inputs count only if a checkpoint lists them.
+/// For a job that has failed, whose user may mend a bad input. From now on the inputs that no line has
+/// followed count only if a checkpoint lists them.
 void doubt_inputs(const Ledger& ledger);
 /// Those in doubt that have changed.
 job::Inputs outdated_inputs(const Request& request);
@@ -41,11 +41,15 @@ class HeardInputs {
   std::optional<std::string> hear(const std::vector<job::Input>& inputs);
   /// Tries again what a full disk refused. Until this is true, no line counts as logged.
   bool list_all();
+  void note_lines() { after_last_line_.clear(); }
+  /// For `doubt_inputs`. It does nothing if the disk fails.
+  void note_failure(const Ledger& ledger) const;
 
  private:
   node::InputList list_;
   job::Inputs known_, outdated_;
   std::vector<job::Input> unlisted_;
+  std::set<std::string> after_last_line_;
 };
 
 }  // namespace tessel::launch

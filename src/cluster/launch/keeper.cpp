@@ -156,7 +156,7 @@ class Keeper {
                   writer_.event(to_event(event, request_.job.tiles));
                   publishing_.note_saved(writer_.state().saved);
                 },
-            .on_lines = [this](const std::vector<std::string>& lines) { writer_.lines(lines); },
+            .on_lines = [this](const std::vector<std::string>& lines) { inputs_.note_lines(); writer_.lines(lines); },
             .on_progress = std::bind_front(&Keeper::progress, this),
             .on_end =
                 [this](const Outcome& outcome) {
@@ -309,6 +309,7 @@ class Keeper {
     if (end.outcome.status == ExitStatus::done && request_.saves() &&
         publishing_.has_lost(end.outcome.summary))
       client_->watcher().keep_checkpoint();
+    if (end.outcome.is_final() && end.outcome.status != ExitStatus::done) inputs_.note_failure(ledger_);
     return writer_.record_end(end.outcome);
   }
 

@@ -280,9 +280,22 @@ std::optional<Json> Ledger::finished_as() const {
                                                         : std::nullopt;
 }
 
+void Ledger::require_one_state() const {
+  const Json record = record_of_end(*folder_);
+  const life::JobState facts = book_.state();
+  if (record.value("changes", facts.changes_made()) >= facts.changes_made()) return;
+  // A power cut may bring the summary of an earlier end back, but not its lines.
+  const bool has_closing_lines = record.value("closing_lines", 0) > 0 && folder_->read(kLogLength) == record.value("log_length", "");
+  if (!facts.finish && !has_closing_lines) return;
+  throw Refusal(fmt::format(
+      "{} has parts of two states of its job, as if a backup had been unpacked over it. Remove it, and restore it from one backup", folder_->path()));
+}
+
 void Ledger::set_summary(const job::Summary& summary, Durability durability) const {
   Json record = nlohmann::json(summary);
   record["log_length"] = folder_->read(kLogLength).value_or("");
+  record["changes"] = book_.state().changes_made();
+  record["closing_lines"] = summary.closing_lines.value_or(job::ClosingLines{}).count;
   record["job"] = description().value_or(Json::object());
   folder_->replace("summary.json", to_line(record), durability);
 }
@@ -334,7 +347,7 @@ void Ledger::clear() const {
   node::forget_moves(*folder_);
   clear_log();
   for (const char* name :
-       {"summary.json", "outputs.earlier", "inputs.doubted", kEvents, Frontier::kName})
+       {"summary.json", "outputs.earlier", "inputs.doubted", "inputs.last", kEvents, Frontier::kName})
     folder_->remove(name);
 }
 

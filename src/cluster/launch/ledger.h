@@ -127,6 +127,8 @@ class Ledger {
   std::optional<job::Summary> summary() const;
   /// The description of the run that finished. Nothing unless that still stands.
   std::optional<Json> finished_as() const;
+  /// Throws a Refusal if a finished job's log and summary have been put back among later facts.
+  void require_one_state() const;
   void set_summary(const job::Summary& summary, Durability durability) const;
   /// From the keeper with that turn on, the job no longer counts as finished.
   void reopen(life::Run run, life::Turn turn) const;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <numeric>
 #include <sstream>
 
 #include "base/address.h"
@@ -126,6 +127,11 @@ void LedgerWriter::note_stake(const protocol::Event& event) {
 void LedgerWriter::lines(const std::vector<std::string>& lines) {
   std::string text;
   for (const std::string& line : lines) text.append(line).push_back('\n');
+  constexpr std::size_t kMostSizes = 1 << 20;
+  for (const std::string& line : frontier_ ? std::span(lines) : std::span<const std::string>()) {
+    last_sizes_.push_back(std::ssize(line) + 1);
+    if (last_sizes_.size() > kMostSizes) last_sizes_.pop_front();
+  }
   this->lines(std::ssize(lines), text);
 }
 
@@ -160,6 +166,7 @@ void LedgerWriter::lost_lines(std::int64_t count) {
       notice_event(fmt::format("the printed lines {} to {} are missing here: they were written to "
                                "the log in an earlier copy of the job's directory",
                                received_.lines + 1, received_.lines + count)));
+  last_sizes_.clear();
   received_.lines += count;  // The job goes by their numbers.
 }
 
@@ -191,14 +198,25 @@ void LedgerWriter::stalls(const std::vector<protocol::Stall>& stalls) {
   if (std::exchange(state_.stalls, stalls) != stalls) write_state();
 }
 
+/// The last workers of a job that keeps crashing may have got less far than the log, or further.
+std::optional<life::Lasting> LedgerWriter::before(const job::ClosingLines& closing) const {
+  const auto bytes_before = [&](std::int64_t line) -> std::optional<std::int64_t> {
+    const std::int64_t later = received_.lines - line;
+    if (later < 0 || later > std::ssize(last_sizes_)) return std::nullopt;
+    return received_.bytes - std::reduce(last_sizes_.end() - later, last_sizes_.end());
+  };
+  const std::int64_t first = closing.end == 0 ? received_.lines : closing.end - closing.count;
+  if (const auto bytes = bytes_before(first)) return life::Lasting{begun_.turn, first, *bytes};
+  if (const auto bytes = bytes_before(closing.end))
+    return life::Lasting{begun_.turn, first, *bytes - closing.bytes};
+  return std::nullopt;
+}
+
 void LedgerWriter::add_end(const Outcome& outcome, Durability durability) const {
   const life::Book& book = ledger_->book();
-  if (const auto& closing = outcome.summary.closing_lines;
-      closing && (closing->count == 0 || closing->end == received_.lines))
-    book.add(request_.run,
-             life::Lasting{begun_.turn, received_.lines - closing->count,
-                           received_.bytes - closing->bytes},
-             durability);
+  if (const auto& closing = outcome.summary.closing_lines)
+    if (const std::optional<life::Lasting> lasting = before(*closing))
+      book.add(request_.run, *lasting, durability);
   if (outcome.status != ExitStatus::done) {
     const JobState state =
         was_finished_ ? JobState::finished : state_after(outcome, request_.saves());

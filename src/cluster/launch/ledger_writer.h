@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include <atomic>
+#include <deque>
 #include "cluster/launch/appended_file.h"
 #include "cluster/launch/frontier.h"
 #include "cluster/launch/ledger.h"
@@ -62,6 +63,7 @@ class LedgerWriter {
  private:
   void open_ledger();
   void begin();
+  std::optional<life::Lasting> before(const job::ClosingLines& closing) const;
   void add_end(const Outcome& outcome, Durability durability) const;
   bool may_write_log();
   bool write_state();
@@ -73,6 +75,8 @@ class LedgerWriter {
   FileDescriptor lock_;        // Only to know it again.
   bool was_finished_ = false;  // By an earlier run, and this one has not started its workers.
   Length received_, written_;
+  std::deque<std::int64_t>
+      last_sizes_;  // Of the lines that this run has received, if it has tunables.
   std::mutex syncing_;
   std::int64_t synced_lines_ = 0;
   std::mutex logged_mutex_;

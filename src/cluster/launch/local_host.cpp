@@ -4,10 +4,12 @@
 
 #include <csignal>
 #include <thread>
+#include <fcntl.h>
 
 #include "base/job/caller.h"
 #include "cluster/launch/ledger.h"
 #include "cluster/node/workers/worker_messages.h"
+#include "base/files/fingerprint.h"
 
 namespace tessel::launch {
 
@@ -59,8 +61,21 @@ void LocalHost::read_input(const job::Input& input) try {
 
 void LocalHost::lacks(const std::string& path) {
   node::tell(channel_, says::Failed{protocol::Fault::Kind::unreadable,
-                                    "the restart point lacks " + path + " as it was then"});
+                                    "it lacks " + path + " as it was then"});
   while (true) ::pause();  // The command ends the run.
+}
+
+/// A later write may replace the file, so the restart point gets a second name for it.
+std::string LocalHost::find_published(const job::Output& write, bool rests_on_it) {
+  const std::string& published = write.file.path;
+  if (points_ == nullptr || !rests_on_it) return published;
+  const OwnFolder folder = OwnFolder::make(points_->path());
+  const std::string name = RestartPoints::kReadBack + write.file.name;
+  if (files::hash_now(write, folder.path(name)) == write.hash) return folder.path(name);
+  if (files::hash_now(write, published) != write.hash) lacks(published);
+  link_or_copy(FileDescriptor::open(published, O_RDONLY), folder.descriptor(), name);
+  folder.sync();
+  return published;
 }
 
 void LocalHost::drafts_in(const std::string& folder) {

@@ -36,6 +36,7 @@ class LocalHost final : public job::Host {
   job::Inputs known_inputs() override { return points_ ? points_->inputs() : job::Inputs(); }
   void read_input(const job::Input& input) override;
   void lacks(const std::string& path) override;
+  std::string find_published(const job::Output& write, bool rests_on_it) override;
   void drafts_in(const std::string& folder) override;
   void wrote(const std::vector<job::Output>& writes) override;
   void print(std::int64_t number, const std::string& line) override;

@@ -109,9 +109,19 @@ Outcome LocalOutputs::conclude(Outcome outcome) {
   return outcome;
 }
 
+void LocalOutputs::remove_counts() {
+  publisher_.remove_counts();
+  // An earlier run may have left some.
+  if (request_.keeps_points() && request_.job_folder->is_at_its_path())
+    remove_hidden_files(request_.job_folder, "", {request_.job.output_directory});
+}
+
 void LocalOutputs::discard() {
   heirs_.dismiss();
-  for (const std::string& folder : folders_) {
+  // The members of an `each` read their files back there, and may never have said so.
+  std::set<std::string> folders = request_.output_places;
+  folders.insert(folders_.begin(), folders_.end());
+  for (const std::string& folder : folders) {
     files::remove_stages(folder, job_);
     files::Temporary::remove_marked(folder, job_);
   }

@@ -36,7 +36,7 @@ class LocalOutputs {
   /// The same for a run that must change nothing more.
   void discard();
   /// For a job that will not resume.
-  void remove_counts() { publisher_.remove_counts(); }
+  void remove_counts();
 
  private:
   node::Published publish_one(const job::Output& write);

@@ -26,16 +26,6 @@ bool is_scratch_cleared(const Request& request, const job::Summary& summary) {
          request.tunables.empty() && node::book_in(request.job_folder).state().is_finished();
 }
 
-/// One machine does not hash its outputs, so this goes by their stamps.
-std::vector<job::Output> no_longer_as_published(PublishedLog& log, const job::Summary& summary) {
-  files::UserFiles files([](const std::string&) {});
-  files::Publisher publisher(files, log);
-  std::vector<job::Output> writes = job::last_writes(summary.contents);
-  std::erase_if(
-      writes, [&](const job::Output& write) { return publisher.is_as_published(write.file.path); });
-  return writes;
-}
-
 }  // namespace
 
 void Records::set_first_values(const life::Values& values) {
@@ -54,6 +44,8 @@ void Records::shorten_log(const life::Lasting& length) {
   ledger_.folder()->replace(Ledger::kLogLength, shorter.text());
 }
 
+bool Records::has_restart_point() { return RestartPoints::is_one_in(*ledger_.folder()); }
+
 void Records::say(const std::string& text) { Display(request_).say(text); }
 
 bool Records::publish_the_rest() {
@@ -70,14 +62,11 @@ life::Results Records::results(bool are_fresh) {
   // On one machine a command gets its profile or its pieces, even if that takes the whole run.
   const bool asks_for_more =
       request_.keeps_points() &&
-      (!has_same_pieces() || (request_.job.profile && summary_.steps.empty()) ||
-       !ledger_.book().state().is_finished());
+      (!has_same_pieces() || (request_.job.profile && summary_.steps.empty()));
   if (!ledger_.summary() || !has_same_output() || asks_for_more)
     return {.lost = life::LostOutputs::earlier};
   if (are_fresh) return {};
-  return life::Results::of(summary_.contents,
-                           request_.keeps_points() ? no_longer_as_published(published_, summary_)
-                                                   : files::no_longer_held(summary_.contents),
+  return life::Results::of(summary_.contents, files::no_longer_held(summary_.contents),
                            summary_.iterations);
 }
 
@@ -94,20 +83,27 @@ bool Records::may_have_checkpoint() {
          !request_.archive.empty();
 }
 
+void Records::require_use_of_point() {
+  RestartPoints::require_use(request_);
+  const job::Inputs changed = changed_among(RestartPoints::later_inputs(request_), request_);
+  if (changed.empty()) return;
+  if (ledger_.state().value_or(RunState{}).state != JobState::failed)
+    throw RestartPoints::refusal(*ledger_.folder(),
+                                 changed.begin()->second.description() + " has changed");
+}
+
 void Records::require_inputs(Course course) {
   if (request_.keeps_points()) {
     // With other inputs it would have counted as another job.
     if (course == Course::resume && RestartPoints::is_one_in(*ledger_.folder()))
-      RestartPoints::require_use(request_);
+      require_use_of_point();
     if (course != Course::resume && course != Course::show_log) require_first_inputs(request_);
     return;
   }
   if (course == Course::resume) {
     // A checkpoint lists its own inputs, so a user may mend a bad one that nothing else has come
     // of.
-    if (ledger_.state().value_or(RunState{}).state == JobState::failed &&
-        ledger_.folder()->read(Ledger::kPrinted) == "")
-      doubt_inputs(ledger_);
+    if (ledger_.state().value_or(RunState{}).state == JobState::failed) doubt_inputs(ledger_);
     // The workers check only what they read again, but the user may have meant a new file to count.
     if (!takes_over_) require_unchanged_inputs(request_, /*has_results=*/false);
     return;
@@ -138,10 +134,10 @@ void Records::forget_outputs() const {
 void Records::reopen(Course course, const std::vector<job::Output>& standing) {
   const bool repeats_end = course == Course::repeat_end;
   remember_outputs(ledger_, summary_);
-  // Its writes have no hashes, so only the publisher's log can tell those before the point.
-  if (request_.keeps_points() && repeats_end) return RestartPoints::recall_last(*ledger_.folder());
   forget_outputs();
-  if (request_.keeps_points())
+  if (request_.keeps_points() && repeats_end)
+    RestartPoints::recall_last(*ledger_.folder());
+  else if (request_.keeps_points())
     RestartPoints::remove(*ledger_.folder());
   else if (!repeats_end)
     forget_earlier_run(request_);

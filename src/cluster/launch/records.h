@@ -22,6 +22,7 @@ class Records final : public life::Records {
   life::Values first_values() override { return request_.job.parameters; }
   void set_first_values(const life::Values& values) override;
   void shorten_log(const life::Lasting& length) override;
+  bool has_restart_point() override;
   void say(const std::string& text) override;
 
   bool publish_the_rest() override;
@@ -36,6 +37,8 @@ class Records final : public life::Records {
   void forget_outputs() const;
 
  private:
+  /// Only a failure takes back what has come of the inputs that were read after the point.
+  void require_use_of_point();
   bool has_same_output() const;
   bool has_same_pieces() const { return finished_.value("pieces", false) == request_.job.pieces; }
 

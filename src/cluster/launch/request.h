@@ -55,6 +55,7 @@ struct Request {
   /// What the command sets them to. `settle` gives `job.parameters` those that the job began with.
   std::map<std::string, std::string> tuned;
   bool has_tuned = false;  // It has asked for those, and never does so again.
+  bool joins_batch_job = false;  // It has no machines of its own.
   std::string batch_note;  // See batch_job.h.
   bool fuses = true, flushes_subnormals = false, traps_nan = false;
   std::uint64_t program_hash = 0;        // Of its text and its imports'.

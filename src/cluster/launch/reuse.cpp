@@ -10,6 +10,7 @@
 #include "cluster/launch/renaming.h"
 #include "cluster/launch/restart/points.h"
 #include "cluster/node/moves.h"
+#include "cluster/node/output_places.h"
 
 namespace tessel::launch {
 namespace {
@@ -119,6 +120,10 @@ void begin_another_job(Request& request, const std::optional<Json>& earlier, boo
     keep_tunables(request, *earlier);
   }
   if (is_same_build && !has_finished && !has_used_keys(ledger)) name_leftovers(request);
+  // Without job.json it may be what is left of a copy, and list the places of its original.
+  if (!earlier) node::OutputPlaces(ledger.folder()).clear();
+  if (!earlier && has_used_keys(ledger))
+ node::OutputPlaces(ledger.folder()).add(request.job.output_directory);
   if (!has_used_keys(ledger)) forget_outputs(ledger.folder(), "", known_places(request));
   RestartPoints::remove(*ledger.folder());
   Attic(ledger.folder()).clear();

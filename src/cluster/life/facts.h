@@ -97,6 +97,15 @@ struct Lasting {
 
 // Written by other commands.
 
+/// The job that finished in this turn computes a lost output again. Its log keeps that end until
+/// more than so many changes have been made.
+struct Repeated {
+  static constexpr std::string_view kKind = "repeated";
+  Turn turn = 0;
+  std::int64_t iterations = 0, changes = 0;
+  TESSEL_FIELDS(turn, iterations, changes)
+};
+
 /// A `job::Change`, whose encoded values are the text. Keepers add revisions as it goes on.
 struct Tuned {
   static constexpr std::string_view kKind = "tuned";
@@ -175,7 +184,7 @@ struct Garbled {
 
 using Statement =
     std::variant<Begun, Voted, Ended, Finished, Published, Abandoned, Reopened, Stays, Lasting,
-                 Tuned, StopAsked, Asked, Closed, Saved, Dismissed, Unanswered, Garbled>;
+                 Repeated, Tuned, StopAsked, Asked, Closed, Saved, Dismissed, Unanswered, Garbled>;
 
 struct Fact {
   std::string name;

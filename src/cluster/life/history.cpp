@@ -29,10 +29,21 @@ void hold_from_the_start(const Book& book, Records& records, const Values& held)
     // One that has only those changes nothing now, and must not hold the next one back.
     if (std::ranges::includes(held, change.values))
       change.place = i > 0 ? changes[i - 1].place : job::Place{};
-    record_change(book, i, change);
   }
+  // In this order a crash leaves no change made that follows one which is not.
+  for (std::size_t i = changes.size(); i-- > 0;) record_change(book, i, changes[i]);
   const job::Change all{held};
   records.set_first_values(latest_values(records.first_values(), {&all, 1}));
+}
+
+/// That of a job that has finished, even if it is computing a lost output again.
+std::optional<Finished> end_of_history(const JobState& facts) {
+  if (facts.finish) return *facts.finish->as<Finished>();
+  const std::optional<Repeated>& repeated = facts.repeated;
+  if (!repeated || !facts.lasting || repeated->turn != facts.lasting->turn ||
+      repeated->changes != facts.changes_made())
+    return std::nullopt;
+  return Finished{repeated->turn, repeated->iterations};
 }
 
 class TakingUp {
@@ -42,48 +53,59 @@ class TakingUp {
         records_(records),
         command_(command),
         facts_(book.lasting_state()),
-        finished_(facts_.finish ? facts_.finish->as<Finished>() : nullptr),
+        finished_(end_of_history(facts_)),
         first_(records.first_values()),
         changes_(changes_in(book)),
         coming_(coming_values(first_, changes_, command)) {}
 
   Verdict run() {
     const bool has_change = !coming_.empty();
-    const std::optional<std::string> late = finished_ != nullptr ? why_too_late() : std::nullopt;
-    const Course course = finished_ != nullptr ? reopen(late) : Course::resume;
+    const std::optional<std::string> late = finished_ ? why_too_late() : std::nullopt;
+    const Course course = facts_.finish && finished_ ? reopen(*finished_, late) : resume(late);
     if (course == Course::show_log) return {course};
-    if (course == Course::resume) records_.require_inputs(course);
     const std::vector<std::string> paths = SavedOutputs::put_back(
         records_.attic(), records_.published(), records_.frontier(), has_change);
-    if (has_change && !paths.empty())
-      records_.say(fmt::format(
-          "the change comes before what the job last wrote to {}, so that is taken back",
-          fmt::join(paths, ", ")));
+    if (!paths.empty())
+      records_.say(
+          fmt::format("the job goes on from before what it last wrote to {}, so that is taken back",
+                      fmt::join(paths, ", ")));
     if (const Values asked = ask_for(book_, first_, command_.values); !asked.empty())
       records_.say("changing to " + describe_values(asked));
-    if (has_change && !is_starting_over()) take_end_back(late.has_value());
-    if (late) start_over();
-    return {course, late.has_value()};
+    const bool starts_over =
+        late || (has_change && command_.is_on_one_machine && !records_.has_restart_point());
+    if (has_change && !is_starting_over()) take_end_back(starts_over);
+    if (starts_over) start_over();
+    return {course, starts_over};
   }
 
  private:
   /// Whether a command that was killed had begun `start_over`.
   bool is_starting_over() const {
-    return finished_ != nullptr && facts_.lasting && facts_.lasting->turn > finished_->turn;
+    return finished_ && facts_.lasting && facts_.lasting->turn > finished_->turn;
   }
 
   /// Why the coming values cannot just follow a finished job's last iteration, if they cannot.
   std::optional<std::string> why_too_late() const {
     if (is_starting_over()) return "its tunables have been changed";
     for (const auto& [name, value] : coming_) {
-      const auto limit = command_.limits.find(name);
       if (has_had_throughout(name, value)) continue;
-      if (limit != command_.limits.end() && limit->second.is_spent)
+      if (is_spent(name))
         return fmt::format("other iterations followed the loop that `{}` ends", name);
       if (command_.is_on_one_machine && !is_raised_limit(name, value))
         return fmt::format("`{}` has another value", name);
     }
     return std::nullopt;
+  }
+
+  /// Whether its loops are over, and no coming value could enter one again.
+  bool is_spent(const std::string& name) const {
+    using enum Limit::Ends;
+    const auto ends = [&](const std::string& one, Limit::Ends loop) {
+      return command_.limits.contains(one) && command_.limits.at(one).ends == loop;
+    };
+    const auto ends_last_loop = [&](const auto& one) { return ends(one.first, last_loop); };
+    return ends(name, earlier_loop) ||
+           (ends(name, inner_loop) && std::ranges::none_of(coming_, ends_last_loop));
   }
 
   bool has_had_throughout(const std::string& name, const std::string& value) const {
@@ -96,7 +118,7 @@ class TakingUp {
 
   bool is_raised_limit(const std::string& name, const std::string& value) const {
     const auto limit = command_.limits.find(name);
-    if (limit == command_.limits.end() || !limit->second.is_integer) return false;
+    if (limit == command_.limits.end() || !limit->second.is_plain) return false;
     const auto number = [&](const std::string& text) {
       return from_bytes<std::int64_t>(parse_value(name, Type::integer(), text).data());
     };
@@ -107,8 +129,21 @@ class TakingUp {
     return old && number(value) >= *old;
   }
 
+  void tell_of_new_start(const std::string& reason) {
+    records_.say(
+        fmt::format("the job finished earlier, but {}, so it runs from the start", reason));
+  }
+
+  Course resume(const std::optional<std::string>& late) {
+    records_.require_inputs(Course::resume);
+    if (!late) return Course::resume;
+    tell_of_new_start(*late);
+    records_.reopen(Course::from_the_start, {});
+    return Course::from_the_start;
+  }
+
   /// A job whose results all stand computes nothing unless it is changed.
-  Course reopen(const std::optional<std::string>& late) {
+  Course reopen(const Finished& end, const std::optional<std::string>& late) {
     const bool has_change = !coming_.empty();
     const bool has_just_ended = records_.publish_the_rest();
     Results results = records_.results(has_just_ended && !has_change);
@@ -121,13 +156,14 @@ class TakingUp {
     // The workers would notice too, but by then the job would no longer count as finished.
     records_.require_inputs(course);
     if (course == Course::show_log) return course;
-    if (course == Course::from_the_start)
-      records_.say(fmt::format("the job finished earlier, but {}, so it runs from the start",
-                               late.value_or(records_.word_of_loss())));
+    if (course == Course::from_the_start) tell_of_new_start(late.value_or(records_.word_of_loss()));
     if (late) results.standing.clear();  // They are of the history that is given up.
     // The end is taken back, so no change need follow what it wrote.
     for (job::Output& write : results.standing)
-      write.iteration = std::min(write.iteration, finished_->iterations - 1);
+      write.iteration = std::min(write.iteration, end.iterations - 1);
+    if (!has_change)
+      book_.add(facts_.run, Repeated{end.turn, end.iterations, facts_.changes_made()},
+                Durability::synced);
     records_.reopen(course, results.standing);
     return course;
   }
@@ -135,23 +171,20 @@ class TakingUp {
   /// If the job has ended before a change was made, its closing lines go, so that the change can
   /// fall before them.
   void take_end_back(bool starts_over) {
-    if (!facts_.lasting ||
-        facts_.lasting->turn != (finished_ != nullptr ? finished_->turn : facts_.turn))
+    if (!facts_.lasting || facts_.lasting->turn != (finished_ ? finished_->turn : facts_.turn))
       return;
-    const job::Place end{
-        finished_ != nullptr ? finished_->iterations : records_.frontier().place().iterations,
-        facts_.lasting->lines};
+    const job::Place end{finished_ ? finished_->iterations : records_.frontier().place().iterations,
+                         facts_.lasting->lines};
     records_.frontier().lower(end);
     records_.shorten_log(*facts_.lasting);
     job::Changes changes = changes_in(book_);
     // Only the machines know the last save of a job that has failed. They may also be beyond the
     // first change, if this is an old copy of the directory.
-    bool knows_place = finished_ != nullptr;
+    bool knows_place = finished_.has_value();
     for (std::size_t i = 0; i < changes.size(); ++i) {
       if (changes[i].applied) continue;
       changes[i].is_placed = std::exchange(knows_place, starts_over);
-      changes[i].place = {end.iterations, end.lines,
-                          finished_ != nullptr ? 0 : job::Place::kMayBeEarly};
+      changes[i].place = {end.iterations, end.lines, finished_ ? 0 : job::Place::kMayBeEarly};
       record_change(book_, i, changes[i]);
     }
   }
@@ -174,7 +207,7 @@ class TakingUp {
   const Command& command_;
   // As the command found them.
   const JobState facts_;
-  const Finished* const finished_;
+  const std::optional<Finished> finished_;
   const Values first_;
   const job::Changes changes_;
   const Values coming_;

@@ -48,6 +48,7 @@ class Records {
   virtual void shorten_log(const Lasting& length) = 0;
   /// Throws a Refusal unless the job's inputs allow that.
   virtual void require_inputs(Course course) = 0;
+  virtual bool has_restart_point() = 0;
   virtual void say(const std::string& text) = 0;
 
   // The rest is for a job that has finished.

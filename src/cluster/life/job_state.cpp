@@ -83,6 +83,7 @@ void add(JobState& state, const Fact& fact, JobId job) {
         state.last_asked = asked.serial;
       },
       [&](const Lasting& lasting) { state.lasting = lasting; },
+      [&](const Repeated& repeated) { state.repeated = repeated; },
       [&](const Tuned& tuned) { state.tunings.insert_or_assign(tuned.number, fact); },
       [&](const Closed& closed) { state.closings = closed.count; },
       [&](const Saved& saved) {
@@ -179,6 +180,10 @@ protocol::Witness JobState::last_save() const {
   protocol::Witness saved = memory.witnessed;
   saved.include(memory.shown);
   return saved;
+}
+
+std::int64_t JobState::changes_made() const {
+  return std::ranges::count_if(tunings, [](const auto& one) { return std::get<Tuned>(one.second.what).applied.has_value(); });
 }
 
 JobState fold(std::vector<Fact> facts, JobId job) {

@@ -25,6 +25,7 @@ struct JobState {
 
   std::map<std::int64_t, Fact> tunings;  // The latest `Tuned` of each number.
   std::optional<Lasting> lasting;        // The latest.
+  std::optional<Repeated> repeated;  // Likewise.
   bool has_damaged_change = false;
 
   std::vector<Asked> asked;  // In order.
@@ -51,6 +52,7 @@ struct JobState {
   /// Whether all is computed, logged and in place.
   bool is_finished() const;
   protocol::Witness last_save() const;
+  std::int64_t changes_made() const;
 };
 
 /// The order of the facts does not matter, nor do any that are `superseded`.

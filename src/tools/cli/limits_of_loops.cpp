@@ -17,7 +17,7 @@ using Variables = std::set<tree::VariableId>;
 /// tunable, and a `let` does not.
 class Search {
  public:
-  enum class Among { all_loops, last_loops };
+  enum class Among { all_loops, last_loops, loops_under_way };
 
   Search(const tree::Program& program, const lower::ProgramFacts& facts, Among among)
       : program_(program), facts_(facts), among_(among) {}
@@ -26,12 +26,11 @@ class Search {
     for (const tree::Stmt& stmt : std::views::reverse(block)) {
       if (!iterates(stmt)) continue;
       if (finds(stmt, tuned)) return true;
-      if (among_ == Among::last_loops) break;
+      if (among_ != Among::all_loops) break;
     }
     return false;
   }
 
- private:
   bool finds(const tree::Stmt& stmt, const Variables& tuned) {
     const auto is_tuned = [&](const tree::Expr& expr) {
       return expr.op == tree::Op::variable && tuned.contains(tree::VariableId(expr.id));
@@ -41,7 +40,8 @@ class Search {
     if (const auto* loop = std::get_if<tree::Loop>(&stmt.node))
       return (loop->counter && tree::find_expr(loop->counter->range, is_tuned) != nullptr) ||
              (loop->condition && tree::find_expr(*loop->condition, is_tuned) != nullptr) ||
-             tree::any_expr(loop->prelude, is_tuned) || finds(loop->body, tuned);
+             tree::any_expr(loop->prelude, is_tuned) ||
+             ((among_ != Among::loops_under_way || !loop->iterate) && finds(loop->body, tuned));
     const auto& call = std::get<tree::Call>(stmt.node);
     const tree::Function& function = program_.functions[call.function];
     Variables inner = tuned;
@@ -71,12 +71,34 @@ class Search {
     return iterating_[function];
   }
 
+ private:
   const tree::Program& program_;
   const lower::ProgramFacts& facts_;
   Among among_;
   std::set<std::pair<tree::FunctionId, Variables>> entered_;
   std::map<tree::FunctionId, bool> iterating_;
 };
+
+/// Whether its only use before the end of the last iteration is as in `iterate k in 0..limit`.
+bool is_plain(const tree::Program& program, tree::VariableId variable, Search search) {
+  const auto is_it = [&](const tree::Expr& expr) {
+    return expr.op == tree::Op::variable && tree::VariableId(expr.id) == variable;
+  };
+  const auto last = std::find_if(program.main.rbegin(), program.main.rend(),
+                                 [&](const tree::Stmt& stmt) { return search.iterates(stmt); });
+  const auto* loop = last == program.main.rend() ? nullptr : std::get_if<tree::Loop>(&last->node);
+  if (loop == nullptr || loop->members || !loop->counter || loop->counter->downward ||
+      loop->counter->range.op != tree::Op::range || !is_it(loop->counter->range.operands[1]))
+    return false;
+  int uses = 0;
+  const auto count = [&](const tree::Expr& expr) {
+    uses += int(is_it(expr));
+    return false;
+  };
+  tree::any_expr(tree::Block(program.main.begin(), last.base()), count);
+  for (const tree::Function& function : program.functions) tree::any_expr(function.body, count);
+  return uses == 1;
+}
 
 std::optional<std::int64_t> preset_of(const tree::Program& program, tree::VariableId variable) {
   for (const tree::Stmt& stmt : program.main) {
@@ -100,9 +122,13 @@ life::Limits limits_of_loops(const tree::Program& program) {
     };
     if (!parameter.is_tunable || !ends_one(Search::Among::all_loops)) continue;
     const tree::Variable& variable = program.variables[parameter.variable];
-    const bool is_integer = variable.type == Type::integer();
-    limits[variable.name] = {!ends_one(Search::Among::last_loops), is_integer,
-                             is_integer ? preset_of(program, parameter.variable) : std::nullopt};
+    const bool plain =
+        is_plain(program, parameter.variable, Search(program, facts, Search::Among::all_loops));
+    auto ends = life::Limit::Ends::earlier_loop;
+    if (ends_one(Search::Among::last_loops)) ends = life::Limit::Ends::inner_loop;
+    if (ends_one(Search::Among::loops_under_way)) ends = life::Limit::Ends::last_loop;
+    limits[variable.name] = {ends, plain,
+                             plain ? preset_of(program, parameter.variable) : std::nullopt};
   }
   return limits;
 }

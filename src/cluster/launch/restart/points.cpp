@@ -86,12 +86,11 @@ RestartPoints::RestartPoints(const Request& request, const job::Job& job, LocalO
       board_(job.processes) {
   if (is_one_in(*job_folder_)) resume();
   if (!request.tunables.empty()) {
-    frontier_.emplace(job_folder_);
     changes_ =
         life::place_changes(node::book_in(job_folder_), job::Place{.early = job::Place::kMayBeEarly}
-                                                            .after(frontier_->place())
+                                                            .after(frontier_.place())
                                                             .from(latest_.id.point()));
-    saved_outputs_.emplace(attic_, outputs_.publisher(), *frontier_);
+    saved_outputs_.emplace(attic_, outputs_.publisher(), frontier_);
   }
   epoch_ = {latest_.id.epoch.number + 1};
   due_ = Clock::now() + period_;
@@ -112,6 +111,15 @@ void RestartPoints::require_use(const Request& request) try {
   throw;
 } catch (const UserError& reason) {
   throw refusal(*request.job_folder, reason.what());
+}
+
+job::Inputs RestartPoints::later_inputs(const Request& request) {
+  const RestartPoint point = read_point(*request.job_folder, portable_terms_hash(request));
+  job::Inputs inputs = node::InputList(request.job_folder).read();
+  std::erase_if(inputs, [&](const auto& one) {
+    return one.second.kind == job::Input::Kind::listing || point.inputs.contains(one.first);
+  });
+  return inputs;
 }
 
 Refusal RestartPoints::refusal(const OwnFolder& job_folder, const std::string& reason) {
@@ -193,16 +201,17 @@ void RestartPoints::record_outputs(bool has_failed) try {
 
 void RestartPoints::note_input(const job::Input& input) {
   const bool may_follow_a_point = !latest_.id.is_start() || next_;
-  if (inputs_.emplace(input.name(), input).second && input.kind == job::Input::Kind::listing &&
-      may_follow_a_point)
-    unwritten_listings_.push_back(input.name());
+  if (!inputs_.emplace(input.name(), input).second || !may_follow_a_point) return;
+  if (input.kind == job::Input::Kind::listing) return unwritten_listings_.push_back(input.name());
+  // If the job fails, its user may mend this input.
+  if (!saved_outputs_) saved_outputs_.emplace(attic_, outputs_.publisher(), frontier_);
+  if (next_ && next_->has_lines && !next_->saved_outputs) next_->saved_outputs.emplace(attic_, outputs_.publisher(), frontier_);
 }
 
 void RestartPoints::prepare_for(const std::vector<job::Output>& writes) {
   for (const job::Output& write : writes) {
-    if (!frontier_) break;
-    if (saved_outputs_) saved_outputs_->prepare_for(write, *frontier_);
-    if (next_ && next_->saved_outputs) next_->saved_outputs->prepare_for(write, *frontier_);
+    if (saved_outputs_) saved_outputs_->prepare_for(write, frontier_);
+    if (next_ && next_->saved_outputs) next_->saved_outputs->prepare_for(write, frontier_);
   }
   if (unwritten_listings_.empty()) return;
   try {
@@ -242,13 +251,15 @@ void RestartPoints::write_lines() {
 bool RestartPoints::order() {
   if (next_) return true;
   if (!board_.is_heeded() && latest_.id.is_start() && !is_due()) return false;
+  std::vector<std::string> names;
   try {
     remove_the_rest();
+    names = folder().names();
   } catch (const WorldError& error) {
     give_up_for_now(error.what());
     return false;
   }
-  next_ = {.point = {.id = board_.order(epoch_), .processes = job_.processes}};
+  next_ = {.point = {.id = board_.order(epoch_), .processes = job_.processes}, .earlier_names = std::move(names)};
   return true;
 }
 
@@ -257,14 +268,17 @@ bool RestartPoints::hear(int rank, const node::says::Stored& stored) {
   Attempt& next = next_.value();
   if (next.error.empty()) next.error = stored.error;
   if (rank == 0) next.point.id = board_.made();
+  next.has_lines |= rank == 0;
   const bool is_last = ++next.answers == job_.processes;
   try {
     if (rank == 0 && next.error.empty()) add_files_and_lines(next.point);
-    if (rank == 0 && frontier_)
-      next.saved_outputs.emplace(attic_, outputs_.publisher(), *frontier_);
+    if (rank == 0 && !request_.tunables.empty())
+      next.saved_outputs.emplace(attic_, outputs_.publisher(), frontier_);
     if (is_last && next.error.empty()) {
       record(std::move(next.point));
       std::swap(saved_outputs_, next.saved_outputs);
+      for (const std::string& name : next.earlier_names)
+        if (name.starts_with(kReadBack)) folder().remove(name);
     }
     if (is_last && next.saved_outputs) next.saved_outputs->drop();
   } catch (const std::runtime_error& error) {
@@ -331,7 +345,7 @@ void RestartPoints::remove_the_rest() const {
     needed.insert(copy_of(latest_, rank, job_.tiles).file_name());
   const OwnFolder own = folder();
   for (const std::string& name : own.names())
-    if (!needed.contains(name) && !latest_.kept.contains(name)) own.remove(name);
+    if (!needed.contains(name) && !latest_.kept.contains(name) && !name.starts_with(kReadBack)) own.remove(name);
 }
 
 void RestartPoints::finish() {

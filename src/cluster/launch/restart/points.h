@@ -7,6 +7,7 @@
 //   lines      the printed lines
 //   inputs     what `glob` and `exists` have seen since, if a file was then written
 //   N-*        a second name, or else a copy, of each staged file that is still needed
+//   read-N-*   the same of a published one that has been read since, through a link
 //
 // A job with tunables keeps its last point when it has finished, so that a limit can be raised. The
 // record is then called `last`, and stands in no other job's way.
@@ -44,11 +45,13 @@ struct RestartPoint {
 /// The command's side.
 class RestartPoints {
  public:
-  static constexpr char kFolder[] = "restart.point";
+  static constexpr char kFolder[] = "restart.point", kReadBack[] = "read-";
   static bool is_one_in(const OwnFolder& job_folder);
 
   /// Throws a Refusal unless the request's job can go on from its point.
   static void require_use(const Request& request);
+  /// The files that the last run read after it.
+  static job::Inputs later_inputs(const Request& request);
   static Refusal refusal(const OwnFolder& job_folder, const std::string& reason);
   static void remove(const OwnFolder& job_folder);
 
@@ -104,7 +107,9 @@ class RestartPoints {
   using Clock = std::chrono::steady_clock;
   struct Attempt {
     RestartPoint point;
+    std::vector<std::string> earlier_names;  // In the folder, when it was ordered.
     int answers = 0;
+    bool has_lines = false;  // Rank 0 has answered, so all that it says now comes after the point.
     std::string error;
     Clock::duration took{};
     std::optional<life::SavedOutputs> saved_outputs;
@@ -140,8 +145,8 @@ class RestartPoints {
   Hasher hash_of_lines_;
   Clock::time_point due_;
   std::optional<Attempt> next_;
-  // These two only if it has tunables.
-  std::optional<Frontier> frontier_;
+  Frontier frontier_{job_folder_};
+  /// If it has tunables, or has read an input since its point.
   std::optional<life::SavedOutputs> saved_outputs_;
   std::int64_t complained_at_ = -1;  // The latest point then.
 };

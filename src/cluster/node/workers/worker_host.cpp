@@ -116,6 +116,7 @@ void WorkerHost::running(std::int64_t iteration) {
   }
   for (const says::Line& line : std::exchange(saved_lines_, {})) print(line.number, line.text);
   printed_by_snapshot_[staged_] = printed_by_iteration_ = printed_;
+  expect_crash();
   tell(says::Running{});
   if (order_.saves) wait_until([&] { return board_.gate().next_save > iteration; }, nullptr);
   meter_.begin_iteration(seconds());
@@ -168,6 +169,7 @@ void WorkerHost::stage(job::Point point, const std::function<job::Snapshot()>& s
   stager_.stage(point, state, *this, trickle_.allowance(snapshot_s_ - seconds(born_)));
   std::erase_if(printed_by_snapshot_, [&](const auto& one) { return one.first < staged_; });
   printed_by_snapshot_[point] = printed_;
+  tell_unsaved_lines();
   staged_ = point;
 }
 
@@ -223,6 +225,7 @@ void WorkerHost::print(std::int64_t number, const std::string& text) {
   says::Line line{number, text};
   if (order_.saves) unlogged_lines_.note_line(line);
   tell(std::move(line));
+  expect_crash();
 }
 
 job::ClosingLines WorkerHost::lines_since(const job::ClosingLines& earlier) const {
@@ -260,9 +263,21 @@ void WorkerHost::finished(const job::Summary& summary) {
 }
 
 void WorkerHost::tell_unsaved_lines() const {
+  if (rank_ != 0 || !job_.is_tunable) return;
   const auto saved = printed_by_snapshot_.find(board_.gate().saved_point());
-  if (rank_ == 0 && job_.is_tunable && saved != printed_by_snapshot_.end())
-    tell(says::Closing{lines_since(saved->second)});
+  if (saved == printed_by_snapshot_.end()) return;
+  // The last snapshot may yet be saved, and can give only so many lines back.
+  const job::ClosingLines& last = printed_by_snapshot_.rbegin()->second;
+  const std::size_t at_stake = last.bytes - saved->second.bytes +
+                               (last.count - saved->second.count) * protocol::kept_bytes("");
+  tell(says::Closing{lines_since(at_stake > protocol::kKeptLogBytes / 2 ? last : saved->second)});
+}
+
+/// A worker that crashes can tell nothing more. A job is given up only for crashes that keep coming
+/// soon after it resumes.
+void WorkerHost::expect_crash() const {
+  if (vitals_.iteration <= order_.from.iteration + job::kMostUnsavedIterations)
+    tell_unsaved_lines();
 }
 
 }  // namespace tessel::node

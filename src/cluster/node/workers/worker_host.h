@@ -57,6 +57,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   void tell_unsaved_lines() const;
 
  private:
+  void expect_crash() const;
   using Clock = std::chrono::steady_clock;
 
   /// Sleeps until a post on the board makes `done` true. `progress` may be empty.
@@ -90,7 +91,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   /// All that this worker has printed: by now, by the last iteration's end, and by its last
   /// snapshots.
   job::ClosingLines printed_, printed_by_iteration_;
-  std::map<job::Point, job::ClosingLines> printed_by_snapshot_;
+  std::map<job::Point, job::ClosingLines> printed_by_snapshot_;  // The last two.
   volatile std::int64_t& last_line_;
   mutable std::optional<JobDirectory> directory_;
   std::optional<Sender> sender_;

@@ -6,7 +6,7 @@
 namespace tessel::simulator {
 
 life::Limits FakeProgram::limits() {
-  return {{"first", {true, true, kPreset}}, {"limit", {false, true, kPreset}}};
+  return {{"first", {life::Limit::Ends::earlier_loop, true, kPreset}}, {"limit", {life::Limit::Ends::last_loop, true, kPreset}}};
 }
 
 int FakeProgram::value_of(const std::string& name, int preset) const {

@@ -50,6 +50,7 @@ void FakeProject::keep_counts(files::Publisher& publisher) {
 
 void FakeProject::finish(files::Publisher& publisher) {
   book.publish([&](const std::string& /*list*/) { publisher.finish(directory.summary.contents); });
+  word_of_departed = publisher.word_of_departed(directory.summary.contents);
   if (!setting.is_on_one_machine) return forget_outputs();
   outputs.stage.clear();
   outputs.counts.erase(directory.name_of_counts);

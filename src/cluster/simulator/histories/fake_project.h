@@ -101,6 +101,7 @@ class FakeProject final : public life::Records,
   life::Values first_values() override { return directory.first; }
   void set_first_values(const life::Values& values) override;
   void shorten_log(const life::Lasting& length) override;
+  bool has_restart_point() override { return directory.restart_point.has_value(); }
   void say(const std::string& text) override { setting.between("says: " + text); }
   bool publish_the_rest() override;
   life::Results results(bool are_fresh) override;
@@ -140,6 +141,7 @@ class FakeProject final : public life::Records,
   const std::shared_ptr<FakeShelf> shelf;
   const life::Book book{shelf};
   FakeDirectory directory;
+  std::string word_of_departed;  // At the last finish.
   FakeOutputs outputs;
   std::vector<FakeCheckpoint> stores;  // With the archive's. The latest is last.
 

@@ -20,8 +20,6 @@ FakeRun::End FakeRun::run(const life::Values& values) {
     directory_.synced_lines = 0;
     saved_outputs_.emplace(project_, publisher_, frontier_);
   }
-  for (std::size_t i = 0; i < directory_.log.size(); ++i)
-    historian_.show_line(i, directory_.log[i]);
   pass_on_lines();
   publisher_.hear(program_.list());
 

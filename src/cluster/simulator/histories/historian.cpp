@@ -51,7 +51,7 @@ void Historian::succeed(const job::Changes& changes) {
   for (const auto& [path, file] : expected)
     for (const auto& [dataset, version] : file.datasets)
       if (project_.value_at(path, dataset) != version.value && !removed.contains(path) &&
-          !may_lack_any && !may_be_of_a_fork)
+          !(may_pass_for_the_users && project_.word_of_departed.find(path) != std::string::npos))
         throw BrokenRule("status 0 without a result, in " + path);
   for (const auto& [path, file] : project_.outputs.files) {
     for (const auto& [dataset, version] : file.datasets) {
@@ -63,7 +63,6 @@ void Historian::succeed(const job::Changes& changes) {
   known.results = expected;
   known.is_finished = true;
   removed.clear();
-  may_lack_any = false;
 }
 
 void Historian::excuse_outputs() {

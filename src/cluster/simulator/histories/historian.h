@@ -38,8 +38,9 @@ class Historian {
     bool is_finished = false;          // No worker has started since that.
   } known;
   std::set<std::string> removed;  // By the user, while the job may have been unfinished.
-  bool may_lack_any = false;  // Outputs that come back without the job's count pass for emptied.
-  bool may_be_of_a_fork = false;
+  /// Outputs have been restored in a way that no count shows. A job need then only name those it
+  /// lacks.
+  bool may_pass_for_the_users = false;
 
  private:
   const FakeProject& project_;

@@ -116,7 +116,8 @@ class Story {
     const life::JobState facts = project_.book.state();
     const job::Changes changes = life::changes_in(project_.book);
     const FakeDirectory before = project_.directory;
-    if (facts.finish) expect_rerun(values, changes);
+    if (facts.finish || facts.repeated || (is_on_one_machine() && !project_.has_restart_point()))
+      expect_rerun(values, changes);
     try {
       const life::Command command{values, FakeProgram::limits(), is_on_one_machine()};
       const life::Course course = life::take_up(project_.book, project_, command).course;
@@ -202,7 +203,6 @@ class Story {
 
   void restore(const Backup& backup) {
     const int parts = 1 + chance_.below(7);
-    const auto counts = project_.outputs.counts;
     restored_ |= parts;
     if ((parts & kDirectory) != 0) {
       note(fmt::format("RESTORES THE DIRECTORY of backup {}", &backup - backups_.data()));
@@ -223,11 +223,13 @@ class Story {
     }
     // A count gives away only outputs that are behind, and only in the directory's own past.
     const bool are_parted = ((parts & kDirectory) != 0) != ((parts & kOutputs) != 0);
-    historian_.may_lack_any |=
-        !project_.outputs.counts.contains(project_.directory.name_of_counts) ||
-        (are_parted && (parts & kOutputs) != 0 && counts == project_.outputs.counts);
-    historian_.may_be_of_a_fork |=
-        are_parted && (restored_ & kDirectory) != 0 && (restored_ & kOutputs) != 0;
+    const std::vector<std::string>& then = backup.directory.published;
+    const std::vector<std::string>& now = project_.directory.published;
+    const bool is_behind = !then.empty() && !now.empty() && then.front() == now.front() &&
+                           std::ranges::count(then, now.back()) == 0;
+    historian_.may_pass_for_the_users |=
+        are_parted && ((restored_ & kDirectory) != 0 || !is_behind ||
+                       !backup.outputs.counts.contains(project_.directory.name_of_counts));
     if (!are_parted) return;
     // Nothing says that the files which only one of the two knows are the job's, and not its
     // user's.

@@ -1,0 +1,77 @@
+"""A job that has failed goes on from its last save once the cause is mended, and keeps nothing that came of that."""
+
+import os
+import subprocess
+
+import numpy as np
+import pytest
+
+from held import SIMULATED
+from lives import ONE_MACHINE, on_one_and_on_two, step_until_saved
+from support import wait_until
+
+DAYS = """print "stacking"
+var u: [0..4] f64
+iterate k in 0..130 { u += 1 + held(k) }
+var day: [0..4] f64
+let name = if max(u) > 0 then "day" else "night"
+read day from "{name}.npy"
+if max(day) > 100 { write day to "event.npy" }
+assert held(int(max(u))) == 0
+assert max(day) < 1000
+print max(u + day)
+"""
+
+
+def run_to_the_day(held, machines):
+    held.write(DAYS)
+    run = held.submit(*machines)
+    step_until_saved(held, 1)
+    held.allow(130)
+    return run
+
+
+@on_one_and_on_two
+@pytest.mark.parametrize("flaw", ["garbled", "cut short"])
+def test_an_input_that_no_line_rests_on_may_be_mended(held, machines, flaw):
+    np.save(held.directory / "day.npy", np.full(4, 1e9))
+    if flaw == "cut short":
+        os.truncate(held.directory / "day.npy", 140)
+    run = run_to_the_day(held, machines)
+    held.allow()
+    run.wait(1)
+    held.submit(*machines).wait(1)
+    np.save(held.directory / "day.npy", np.ones(4))
+    assert held.submit(*machines).wait().stdout == "stacking\n131\n"
+    assert held.events("resumed")[-1]["iteration"] > 0 and not list(held.out.glob("*"))
+
+
+def test_but_not_after_a_kill_on_one_machine(held):
+    np.save(held.directory / "day.npy", np.full(4, 200.0))
+    run_to_the_day(held, ONE_MACHINE)
+    wait_until((held.out / "event.npy").exists, "the file")
+    held.kill_everything()
+    np.save(held.directory / "day.npy", np.ones(4))
+    held.allow()
+    assert "day.npy has changed" in held.submit(*ONE_MACHINE).wait(75).stderr
+
+
+@on_one_and_on_two
+def test_a_tunable_mends_a_job_whose_library_aborts(tessel, tmp_path, machines):
+    source = tessel.write("#include <stdlib.h>\nlong checked(long x) { if (x >= 80) abort(); return x; }", "checked.c")
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", tmp_path / "checked.so"], check=True)
+    tessel.write('extern fn checked(x: int) -> int from "./checked.so"\ntunable dt = 1\nvar u: [0..9] int\n'
+                 "iterate k in 0..120 { print k, max(u) < 80; u = checked(u + dt) }")
+    command = ["run", "program.tsl", "-n", 2, "--job", "job", *machines]
+    tessel(*command, status=70)
+    assert tessel(*command, "--set", "dt=0").stdout == "".join(f"{k} true\n" for k in range(120))
+
+
+def test_a_change_cuts_no_line_of_a_save_that_was_under_way(tessel):
+    """Its first snapshot is of iteration 25, after more lines than a checkpoint keeps. The next iteration fails."""
+    tessel.write("tunable bad = 25\nvar u: [0..9] int\niterate k in 0..30 {\nu += 1\n"
+                 f'for q in 0..20 {{ print k, bad, "{"x" * 9000}" }}\nassert max(u) != bad + 1\n}}')
+    command = ["run", "program.tsl", "-n", 2, "--job", "job", *SIMULATED]
+    tessel(*command, status=1)
+    lines = tessel(*command, "--set", "bad=-1").stdout.replace(" " + "x" * 9000, "").splitlines()
+    assert lines == [f"{k} {25 if k < 25 else -1}" for k in range(30) for _ in range(20)]
