@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
 #include <sstream>
 
 #include "base/files/lines.h"
@@ -61,6 +62,21 @@ Names split(const std::string& text, const std::string& separator) {
   return parts;
 }
 
+/// A recipe for `split` that is at most one byte longer than the text was: each item follows a byte
+/// that none of them has. That is no digit, with which other recipes start.
+std::optional<Bytes> packed(const std::string& text, const std::string& separator) {
+  if (text.size() >= Type::kStringBytes) return std::nullopt;
+  for (int mark = 0xff; mark > '9'; --mark) {
+    if (text.find(char(mark)) != std::string::npos) continue;
+    std::string recipe;
+    for (const std::string& item : split(text, separator)) recipe += char(mark) + item;
+    Bytes value(Type::kStringBytes);
+    std::memcpy(value.data(), recipe.data(), recipe.size());
+    return value;
+  }
+  return std::nullopt;
+}
+
 Bytes number_in(const std::string& text, const Type& type) try {
   return parse_value("", type, text);
 } catch (const UserError&) {
@@ -92,8 +108,11 @@ Bytes Lists::answer(TextVerb verb, const std::string& text, const Type& result) 
     }
     case TextVerb::split: {
       const std::size_t length = text.find('\0');
-      return as_string(
-          Recipe{verb, {std::int64_t(length)}, std::string(text).erase(length, 1)}.spelt());
+      const std::string recipe =
+          Recipe{verb, {std::int64_t(length)}, std::string(text).erase(length, 1)}.spelt();
+      if (recipe.size() >= Type::kStringBytes)
+        if (auto shorter = packed(text.substr(length + 1), text.substr(0, length))) return *shorter;
+      return as_string(recipe);
     }
     case TextVerb::count:
       return to_bytes(std::int64_t(items_of(text).size()));
@@ -120,6 +139,8 @@ bool Lists::exists(const std::string& path) const {
 const Names& Lists::items_of(const std::string& recipe) {
   if (const auto known = recent_.find(recipe); known != recent_.end()) return known->second;
   if (auto known = older_.extract(recipe)) return remember(recipe, std::move(known.mapped()));
+  if (static_cast<unsigned char>(recipe[0]) > '9')
+    return remember(recipe, split(recipe.substr(1), recipe.substr(0, 1)));
   const auto [verb, numbers, text] = Recipe::from(recipe);
   if (verb == TextVerb::glob) return remember(recipe, folder_.search({text, numbers}).names);
   if (verb == TextVerb::lines) {

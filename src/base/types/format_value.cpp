@@ -5,6 +5,7 @@
 #include <cctype>
 #include <cmath>
 #include <limits>
+#include <regex>
 
 #include "base/errors.h"
 #include "base/kernel/ranges.h"
@@ -16,10 +17,53 @@ namespace {
 
 using Kind = Type::Kind;
 
+/// Puts the separator between each three of the digits that the text starts with.
+std::string in_thousands(std::string text, const std::string& separator) {
+  for (std::size_t at = std::min(text.find_first_not_of("0123456789"), text.size()); at > 3;)
+    text.insert(at -= 3, separator);
+  return text;
+}
+
+/// Nothing, unless the format has a part of Python's that fmt lacks: `=`, `,`, `_` or `%`.
+template <class T>
+std::optional<std::string> format_as_python(T value, const std::string& spec) {
+  static const std::regex kParts(
+      R"((?:(.)?([<>=^]))?([-+ ]?#?)(0?)(\d*)([,_]?)(\.\d+)?([deEfFgG%]?))");
+  enum { kFill = 1, kAlign, kSign, kZero, kWidth, kSeparator, kPrecision, kType };
+  std::smatch part;
+  if (!std::regex_match(spec, part, kParts) ||
+      (part[kAlign] != "=" && part.length(kSeparator) == 0 && part[kType] != "%"))
+    return std::nullopt;
+  const auto shown = [&](auto number, const std::string& rest) {
+    return fmt::format(fmt::runtime("{:" + part.str(kSign) + rest + "}"), number);
+  };
+  std::string digits = part[kType] == "%"
+                           ? shown(100 * double(value),
+                                   part[kPrecision].matched ? part.str(kPrecision) + "f" : "f") +
+                                 "%"
+                           : shown(value, part.str(kPrecision) + part.str(kType));
+  const std::string sign = digits.substr(0, digits.find_first_not_of("-+ "));
+  digits.erase(0, sign.size());
+  const bool has_zero = part.length(kZero) > 0 && std::isfinite(double(value));
+  const char fill = part[kFill].matched ? *part[kFill].first : has_zero ? '0' : ' ';
+  const char align = part[kAlign].matched ? *part[kAlign].first : has_zero ? '=' : '>';
+  const std::size_t width = std::stoul("0" + part.str(kWidth));
+  const auto whole = [&] { return sign + in_thousands(digits, part.str(kSeparator)); };
+  while (fill == '0' && align == '=' && std::isfinite(double(value)) && whole().size() < width)
+    digits.insert(0, 1, '0');
+  std::string text = whole();
+  const std::size_t room = width - std::min(width, text.size());
+  const std::size_t before = align == '<' ? 0 : align == '^' ? room / 2 : room;
+  return text.insert(align == '=' ? sign.size() : 0, before, fill).append(room - before, fill);
+}
+
 template <class T>
 std::string format_scalar(T value, std::string_view spec) {
   if constexpr (kernel::Float<T>)
     if (std::isnan(value)) value = std::numeric_limits<T>::quiet_NaN();
+  if constexpr (std::is_arithmetic_v<T> && !std::is_same_v<T, bool>)
+    if (spec.find_first_of("=,_%") != spec.npos)
+      if (auto text = format_as_python(value, std::string(spec))) return *text;
   return fmt::format(fmt::runtime(fmt::format("{{:{}}}", spec)), value);
 }
 
