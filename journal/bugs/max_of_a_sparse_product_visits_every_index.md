@@ -1,17 +1,17 @@
-# Open: the maximum of a sparse product visits every index
+# Partly open: the maximum of a sparse product visits every index
 
 **Showed.** `[i in R] y = max[j in R](A[i, j] * x[j])` takes time as n^2 once `x` has a negative number and `y` is printed or written. From a million rows it is refused for lack of memory.
 So are `min`, `max_at` and `top_k`. No answer is wrong.
 
 **Cause.** `0 * x[j]` is then -0, which could be the result. `ReducePattern::find_background` needs one value at all the skipped zeros, so a negative factor is a hazard.
 
-**Not fixed.** Three cures were thought through, and none was built.
-- Ignore the signs. That gives 0 for -0 when all of `x` is negative, and storage must not change a result.
-- Ignore them, and visit every index only if a result is zero. But any empty row gives one.
-- Count each row's positive zeros by a second product. That is exact for `min` and `max`, but the compiler would have to know them by name, and `max_at` and `top_k` need more.
+**Fix.** For any reduction to which order means nothing, a second query counts each result's skipped zeros of either sign, and gives it two runs (`query_of_signed_zeros`). That is exact, and knows no reduction by name, which had been thought necessary.
+Two cures were rejected. Ignoring the signs gives 0 for -0. Visiting every index only if a result is zero fails on any empty row.
 
-**Meanwhile** write `max[j in R](...) + 0`, which hides the sign.
+**Cost.** One more version of such a statement to compile. It lists the entries, so it is slower than with positive factors.
 
-**Test.** `tests/sparse/test_extremes_of_products.py`, which is expected to fail.
+**Still open.** `max_at`, `min_at` and `top_k` need to know where each zero lies, and the sign of `A * x[i] * x[j]` follows both indices. Add `+ 0` to the input, which hides the sign.
+
+**Test.** `tests/sparse/test_extremes_of_products.py`. Its case of `max_at` is expected to fail.
 
 **Found by** a search.

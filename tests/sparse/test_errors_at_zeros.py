@@ -28,9 +28,24 @@ def test_a_formula_that_strays_at_a_corner_is_an_error_without_a_visit(tessel, s
     assert "outside" in tessel("run", program, "-n", 2, "--set", "n=1000000", status=1).stderr
 
 
+@pytest.mark.parametrize(
+    ("statement", "status"),
+    [
+        ("[0..5] h = sum[i in R, j in R per label[j]](A)", 1),
+        ("[0..5] h = sum[i in R, j in R where label[i] > 2 per label[i]](A)", 1),
+        ("[i in R, j in R] h[label[j]] += A", 1),
+        ("[0..5] h = sum[i in R, j in R where label[j] < 5 per label[j]](A)", 0),
+        ("[0..5] h = sum[i in 0..n div n - 1, j in R per label[j]](A)", 0),
+    ],
+)
+def test_so_is_a_key_from_an_array(tessel, statement, status):
+    program = tessel.write(f"{HEAD}{statement}\nprint h")
+    assert ("outside" in tessel("run", program, "-n", 2, "--set", "n=1000000", status=status).stderr) == (status == 1)
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bugs/stray_key_or_store_at_a_zero_goes_unreported.md")
-def test_so_is_a_key_from_an_array(tessel):
-    program = tessel.write(f"{HEAD}[0..5] h = sum[i in R, j in R per label[j]](A)\nprint h")
+def test_so_is_a_key_that_follows_all_the_indices(tessel):
+    program = tessel.write(f"{HEAD}[0..5] h = sum[i in R, j in R per min(label[i], label[j])](A)\nprint h")
     assert "outside" in tessel("run", program, "-n", 2, status=1).stderr
 
 

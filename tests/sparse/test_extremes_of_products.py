@@ -12,6 +12,36 @@ print y[0], y[1]
 """
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/max_of_a_sparse_product_visits_every_index.md")
 def test_a_negative_factor_does_not_make_it_visit_every_index(tessel):
     assert tessel("run", tessel.write(PROGRAM), "-n", 1).stdout == "3 3\n"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/max_of_a_sparse_product_visits_every_index.md")
+def test_nor_one_that_gives_places(tessel):
+    text = PROGRAM.replace("max[j in R](A[i, j] * x[j])", "max_at[j in R](A[i, j] * x[j]).value")
+    assert tessel("run", tessel.write(text), "-n", 1).stdout == "3 3\n"
+
+
+SIGNS = """param positive = 0
+region R = [0..40]
+reduction signs(x: f64) commutative {
+  state { plus, minus: int, total: f64 }
+  accumulate { if copysign(1.0, x) < 0 { minus += 1 } else { plus += 1 }; total += x }
+  combine(right) { state += right }
+}
+var A: [R, R] f64
+[i in 3..40] { A[i, 7 * i % 40] = i % 9 - 2; A[i, 0] = -1 }
+var x, most, least: [R] f64
+var counts: [R] (int, int, f64)
+[j in R] x = if j < positive then 2 else -1 - j % 2
+[i in R] { most = max[j in R](A[i, j] * x[j]); least = min[j in R](x[i] * A[i, j]); counts = signs[j in R](A[j, i] / x[j]) }
+print least, counts, signs[i in R, j in R](A * x[j])
+if positive == 0 { print most }
+"""
+
+
+@pytest.mark.parametrize("positive", [0, 17])
+def test_each_zero_keeps_its_sign(tessel, positive):
+    command = ["run", tessel.write(SIGNS), "--set", f"positive={positive}"]
+    compiled = tessel(*command, "-n", 3, env={"TESSEL_LOW_THRESHOLDS": "1"})
+    assert compiled.stdout == tessel(*command, "--interpret").stdout

@@ -223,10 +223,6 @@ def test_a_bound_three_gathers_deep_skips_indices(tessel):
     assert printed(tessel, text, "-n", 1) == [str(N)]
 
 
-STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_sparse_statements_visit_every_index.md")
-
-
-@STILL_OPEN
 @pytest.mark.parametrize("store, total", [
     ("fn checked(a: int) -> int { assert a >= 0; return a }\n[i in R, j in R where j == p[checked(p[i])]] B = 1", N),
     ("[i in R, j in R] B = A * exp(x[i] - x[j])", 20),
@@ -238,7 +234,6 @@ def test_these_too_skip_their_zeros(tessel, store, total):
     assert tessel("run", tessel.write(text), "-n", 1, prefix=["prlimit", "--cpu=10"]).stdout == f"{total}\n"
 
 
-@STILL_OPEN
 def test_a_nan_that_fills_a_vast_masked_product_is_refused(tessel):
     program = tessel.write(declared("") + "param extra = 0" + THREE_FACTORS + """
         q[4] = 0 / 0.0

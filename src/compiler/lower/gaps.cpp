@@ -103,8 +103,9 @@ class GapWriter {
                : "gaps of zeros are taken by doubling";
   }
 
-  tree::FunctionId write_finalize_after_gap() {
-    tree::Function out{original_.name, original_.span, true, {}, {}, original_.result};
+  tree::FunctionId write_after_gap(bool finalizes) {
+    tree::Function out{
+        original_.name, original_.span, true, {}, {}, finalizes ? original_.result : inner_};
     const auto declare = [&](const Type& type) {
       return builder_.read(out.parameters.emplace_back(builder_.new_local("", type)));
     };
@@ -114,7 +115,7 @@ class GapWriter {
     for (VariableId parameter : original_.parameters)
       parameters_.push_back(declare(builder_.read(parameter).type));
     out.body.push_back(when(boolean(true), gap(total, integer(0), count)));
-    out.body.push_back({tree::Return{call(finalize_, {total})}});
+    out.body.push_back({tree::Return{finalizes ? call(finalize_, {total}) : total}});
     return builder_.program.source.functions.add(std::move(out));
   }
 
@@ -211,7 +212,11 @@ class GapWriter {
 }  // namespace
 
 tree::FunctionId finalize_after_gap(Builder& builder, tree::ReductionId original) {
-  return GapWriter(builder, original).write_finalize_after_gap();
+  return GapWriter(builder, original).write_after_gap(true);
+}
+
+tree::FunctionId state_after_gap(Builder& builder, tree::ReductionId original) {
+  return GapWriter(builder, original).write_after_gap(false);
 }
 
 Expr fold_by_calls(Builder& builder, const tree::Reduce& use,

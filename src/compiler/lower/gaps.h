@@ -16,6 +16,9 @@ Expr fold_by_calls(Builder& builder, const tree::Reduce& use,
 
 Expr count_indices(const Builder& builder, const Region& region);
 
+/// The same as `finalize_after_gap`, but it gives the state.
+tree::FunctionId state_after_gap(Builder& builder, tree::ReductionId original);
+
 /// For a reduction to which order means nothing, a function that takes all the gaps as one and then
 /// finalizes. It is given the state, how many elements are missing, their inputs, and the
 /// parameters.

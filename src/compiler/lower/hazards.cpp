@@ -4,8 +4,10 @@
 #include <cmath>
 #include <cstring>
 #include <map>
+#include <numbers>
 
 #include "compiler/ir/effects.h"
+#include "compiler/lower/counts.h"
 #include "compiler/lower/factors.h"
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/sparse_zeros.h"
@@ -94,10 +96,14 @@ class Bounds {
       hazards.push_back(exceeds(x, exponent));
       return true;
     }
+    if (!is_real_exponential(x) || exponent < 0) return false;
     // A taper is at most 1.
-    return is_real_exponential(x) && exponent >= 0 &&
-           require_below(x.operands[0], exponent_range(x.type)) &&
-           require_sign(x.operands[0], Sign::minus);
+    const std::size_t before = hazards.size();
+    if (require_below(x.operands[0], exponent_range(x.type)) &&
+        require_sign(x.operands[0], Sign::minus))
+      return true;
+    hazards.resize(before);
+    return exponent > 1 && require_below(x.operands[0], std::ilogb(exponent * std::numbers::ln2));
   }
 
   std::vector<Expr> hazards;
@@ -447,7 +453,18 @@ Expr lower_hazard_test(Builder& builder, const std::vector<Expr>& hazards, const
   std::vector<Expr> wider;
   for (const Expr& hazard : hazards) wider.push_back(without_dear_mask(builder, hazard, space));
   if (same(wider, hazards)) return exactly();
-  return lower_either(builder, lower_none_holds(builder, wider, space), exactly);
+  // That takes a visit to every index, so over a vast space the pattern is given up at once.
+  constexpr std::int64_t kMostVisits = std::int64_t{1} << 38;
+  Expr can_visit = boolean(true);
+  for (std::size_t i = 0; i < hazards.size(); ++i)
+    if (!same(wider[i], hazards[i]))
+      can_visit =
+          both(can_visit,
+               has_at_most(builder, followed_by(builder, space, {hazards[i]}).region, kMostVisits));
+  return lower_either(builder, lower_none_holds(builder, wider, space), [&] {
+    return negation(
+        lower_either(builder, negation(can_visit), [&] { return negation(exactly()); }));
+  });
 }
 
 }  // namespace tessel::lower

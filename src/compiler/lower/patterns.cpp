@@ -244,8 +244,8 @@ std::optional<Background> background_of(const Builder& builder, const Expr& expr
   return background;
 }
 
-std::optional<Pattern> pattern_by_trial(const Builder& builder, const Expr& expr,
-                                        std::span<const VariableId> indices, Signs signs) {
+std::optional<Background> tried_on_zeros(const Builder& builder, const Expr& expr,
+                                         std::span<const VariableId> indices) {
   Pattern pattern;
   const std::function<void(Expr&)> put_zeros = [&](Expr& part) {
     if (part.op != Op::element) {
@@ -262,8 +262,15 @@ std::optional<Pattern> pattern_by_trial(const Builder& builder, const Expr& expr
       needs_guard(builder.program, at_zeros) ||
       !(expr.type.is_scalar() || is_short_vector(expr.type)))
     return std::nullopt;
-  pattern.hazards = {is_not_zero(at_zeros, signs)};
-  return pattern;
+  return Background{std::move(pattern), std::move(at_zeros)};
+}
+
+std::optional<Pattern> pattern_by_trial(const Builder& builder, const Expr& expr,
+                                        std::span<const VariableId> indices, Signs signs) {
+  std::optional<Background> tried = tried_on_zeros(builder, expr, indices);
+  if (!tried) return std::nullopt;
+  tried->pattern.hazards = {is_not_zero(tried->value, signs)};
+  return tried->pattern;
 }
 
 bool reads_sparse(const Builder& builder, const Expr& expr) {

@@ -33,6 +33,10 @@ struct Background {
 std::optional<Background> background_of(const Builder& builder, const Expr& expr,
                                         std::span<const VariableId> indices, Signs signs);
 
+/// The same where that value may follow some of the indices.
+std::optional<Background> tried_on_zeros(const Builder& builder, const Expr& expr,
+                                         std::span<const VariableId> indices);
+
 std::optional<Pattern> in_both(std::optional<Pattern> left, std::optional<Pattern> right);
 std::optional<Pattern> in_either(std::optional<Pattern> left, std::optional<Pattern> right);
 

@@ -14,6 +14,38 @@ Expr end_of(const Expr& range, bool is_last) {
   return builtin(Builtin::range_index, Type::integer(), {range, is_last ? last : integer(0)});
 }
 
+bool is_formula(const Expr& subscript) {
+  return !names_array(subscript) && !contains(subscript, [](const Expr& part) {
+    return part.op == Op::call || part.op == Op::extern_call || part.op == Op::reduce;
+  });
+}
+
+Expr at_corner(const Builder& builder, Expr expr, const Space& space, unsigned corner) {
+  rewrite(expr, [&](Expr& part) {
+    for (int d = 0; d < space.region.rank(); ++d)
+      if (is_variable(part, space.indices[d]))
+        part = end_of(axis(builder.program, space.region, d), corner >> d & 1);
+  });
+  return expr;
+}
+
+/// Whether they leave out some of the indices, and follow no more than a dense array in them does.
+/// To evaluate them everywhere then costs a pass over that array.
+bool follow_one_dense_array(const Builder& builder, const std::vector<Expr>& exprs,
+                            std::span<const VariableId> indices) {
+  const Expr all = apply(Op::make_tuple, {}, exprs);
+  std::vector<VariableId> followed;
+  std::ranges::copy_if(indices, std::back_inserter(followed), [&](const VariableId& index) {
+    return uses(all, {&index, 1});
+  });
+  return !followed.empty() && followed.size() < indices.size() &&
+         !contains(all, [](const Expr& part) { return part.op == Op::reduce; }) &&
+         contains(all, [&](const Expr& part) {
+           return part.op == Op::element && !builder.may_be_sparse.contains(array_of(part)) &&
+                  !follows_fewer(part, followed);
+         });
+}
+
 void emit_list(Builder& builder, const Query& query, const Pattern& pattern) {
   const Space entries{{builder.new_local("", Type::integer())}, builder.unknown_region(1, true)};
   ListPattern step{query.space.region, normal_form(builder, pattern, query.space),
@@ -93,28 +125,28 @@ VariableId emit_test(Builder& builder, const Space& space, const Pattern& patter
   return serves;
 }
 
-void check_at_corners(Builder& builder, const tree::Domain& domain,
-                      const std::vector<Expr>& subscripts, const Region& region,
-                      const std::string& what, Span span) {
-  const auto is_formula = [](const Expr& subscript) {
-    return !names_array(subscript) && !contains(subscript, [](const Expr& part) {
-      return part.op == Op::call || part.op == Op::extern_call || part.op == Op::reduce;
-    });
-  };
-  if (!domain.mask.empty() || !std::ranges::all_of(subscripts, is_formula)) return;
-  const Region own = lower_space(builder, domain).region;
-  for (unsigned corner = 0; corner < 1U << own.rank(); ++corner) {
-    std::vector<Expr> there = subscripts;
-    for (Expr& subscript : there) {
-      rewrite(subscript, [&](Expr& part) {
-        for (int d = 0; d < own.rank(); ++d)
-          if (is_variable(part, domain.indices[d]))
-            part = end_of(axis(builder.program, own, d), corner >> d & 1);
-      });
-      subscript = lower_value(builder, std::move(subscript));
+void check_at_zeros(Builder& builder, const tree::Domain& domain,
+                    const std::vector<Expr>& subscripts, const Region& region,
+                    const std::string& what, Span span) {
+  const Space space = lower_space(builder, domain);
+  for (int d = 0; d < region.rank(); ++d) {
+    const auto checked = [&](const Expr& subscript, const Site& site) {
+      return select(
+          site.guard,
+          checked_position(builder, region, d, lower_value(builder, subscript, site), what, span),
+          integer(0));
+    };
+    std::vector<Expr> all = domain.mask;
+    all.push_back(subscripts[d]);
+    const Expr exists = has_indices(builder, space.region);
+    if (domain.mask.empty() && is_formula(subscripts[d])) {
+      for (unsigned corner = 0; corner < 1U << space.region.rank(); ++corner)
+        builder.hold(checked(at_corner(builder, subscripts[d], space, corner), {{}, exists}));
+    } else if (follow_one_dense_array(builder, all, domain.indices)) {
+      const Space lines = followed_by(builder, space, all);
+      builder.materialise("the checked subscripts", lines,
+                          checked(subscripts[d], masked(builder, {lines, exists}, domain)));
     }
-    builder.hold(select(has_indices(builder, own),
-                        checked_position(builder, region, there, what, span), integer(0)));
   }
 }
 

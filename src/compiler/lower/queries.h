@@ -46,12 +46,12 @@ VariableId emit_test(Builder& builder, const Space& space, const Pattern& patter
                      const Expr& condition = boolean(true));
 
 /// A query never looks at the keys or subscripts of the zeros that it skips. This emits a check
-/// that they are in `region`, which is `what`, at the domain's corners. That finds every stray of a
-/// formula that only rises or falls along each index. It does nothing under a mask, or if they read
-/// arrays.
-void check_at_corners(Builder& builder, const tree::Domain& domain,
-                      const std::vector<Expr>& subscripts, const Region& region,
-                      const std::string& what, Span span);
+/// that they are in `region`, which is `what`, where that is cheap. A formula without a mask is
+/// tried at the domain's corners, which finds every stray if it only rises or falls along each
+/// index. One like `label[j]` is tried at every `j`.
+void check_at_zeros(Builder& builder, const tree::Domain& domain,
+                    const std::vector<Expr>& subscripts, const Region& region,
+                    const std::string& what, Span span);
 
 /// Emits a test that the array is sparse, and stays so if it takes as many `stores` as that float
 /// says.

@@ -206,16 +206,42 @@ class ReduceQuery : public ReducePattern {
     query.over_list = [=, this](const Listing& listing) {
       if (const tree::Reduce& written = original_.reduce[0];
           written.form == Form::keyed && !outer_.is_guarded())
-        check_at_corners(builder_, written.domain, written.keys, results_.region,
-                         "the region of keys", written.keys[0].span);
+        check_at_zeros(builder_, written.domain, written.keys, results_.region,
+                       "the region of keys", written.keys[0].span);
       if (has_gaps_ && kept_ == 0 && ignores_order())
         return store_with_one_gap(listing, size_of_only_gap(listing));
       store(over(listed, listing));
     };
     query.otherwise = [=, this] {
       if (sparse_result && original_.reduce[0].form == Form::keyed) return add_up_unless_crowded();
-      store_dense(original_);
+      emit_query(builder_, query_of_signed_zeros());
     };
+    return query;
+  }
+
+  /// The gaps of `A * x[j]` hold both 0 and -0. If order means nothing, it is enough to count each.
+  Query query_of_signed_zeros() {
+    Query query = plain_query();
+    query.pattern.reset();
+    if (!has_gaps_ || pattern_->hazards.empty() || reduce_.form != Form::fold || !ignores_order() ||
+        reduce_.inputs.size() != 1 || !reduce_.inputs[0].type.is_float() ||
+        !builder_.shows_zero_sign.contains(
+            builder_.program.source.reductions[reduce_.reduction].inputs[0]))
+      return query;
+    const std::optional<Background> gaps = tried_on_zeros(builder_, reduce_.inputs[0], indices_);
+    if (!gaps) return query;
+    query.pattern = pattern_by_trial(builder_, reduce_.inputs[0], indices_);
+    query.condition = both(
+        condition_, both(can_be_counted(builder_, expr_, space_.region), has_room_for_states()));
+    query.over_list = [=, this](const Listing& listing) {
+      Expr of_minus = expr_;
+      of_minus.reduce[0].domain.mask = {is_not_zero(gaps->value, Signs::kept)};
+      const Expr minus_zeros = count_gaps(of_minus, listing);
+      store_with_one_gap(
+          listing, apply(Op::subtract, Type::integer(), {count_gaps(expr_, listing), minus_zeros}),
+          minus_zeros);
+    };
+    query.remark = "its zeros of each sign are counted";
     return query;
   }
 
@@ -233,7 +259,9 @@ class ReduceQuery : public ReducePattern {
     Query query = plain_query();
     // Without elements there are no keys and no mask, so none may fail.
     query.condition = both(can_be_counted(builder_, expr_, space_.region), has_room_for_states());
-    query.over_list = [this](const Listing& all) { store_with_one_gap(all, count_gaps(all)); };
+    query.over_list = [this](const Listing& all) {
+      store_with_one_gap(all, count_gaps(expr_, all));
+    };
     query.remark = "its zeros are counted";
     return query;
   }
@@ -309,18 +337,28 @@ class ReduceQuery : public ReducePattern {
   }
 
   /// The same, if they need not.
-  Expr count_gaps(const Listing& listing) {
-    const Expr count = count_of_elements(builder_, expr_);
+  Expr count_gaps(const Expr& use, const Listing& listing) {
+    const Expr count = count_of_elements(builder_, use);
     const Expr listed = lower_dense_reduce(builder_, over(count, listing), {results_});
     const Expr all = lower_count(builder_, count, own_, {results_});
     return apply(Op::subtract, Type::integer(), {all, listed});
   }
 
   /// Reduces the entries alone, as fast as any array's elements. Each state then takes all its
-  /// `missing` elements at once.
-  void store_with_one_gap(const Listing& listing, const Expr& missing) {
+  /// `missing` elements at once, after any `minus_zeros`.
+  void store_with_one_gap(const Listing& listing, const Expr& missing,
+                          const std::optional<Expr>& minus_zeros = {}) {
     auto [states, call] = split_off_finalize(builder_, over(expr_, listing));
     std::vector<Expr> first{lower_dense_reduce(builder_, states, {results_}), missing};
+    if (minus_zeros) {
+      const Type& type = reduce_.inputs[0].type;
+      Expr state = call;
+      state.operands.insert(state.operands.begin(),
+                            {first[0], *minus_zeros, apply(Op::negate, type, {zero(type)})});
+      state.id = state_after_gap(builder_, reduce_.reduction).value;
+      state.type = states.type;
+      first[0] = std::move(state);
+    }
     for (const Expr& input : background_) first.push_back(held(input));
     call.operands.insert(call.operands.begin(), first.begin(), first.end());
     call.id = finalize_after_gap(builder_, reduce_.reduction).value;

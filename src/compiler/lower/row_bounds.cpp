@@ -40,12 +40,13 @@ class RowBounds {
                region} {}
 
   /// Emits what stores the bounds in the conditions of `expr`, and reads those arrays instead.
-  void store_those_in(Expr& expr, bool is_condition = false) {
+  void store_those_in(Expr& expr, bool is_guarded, bool is_condition = false) {
     if (is_table(expr)) return;
     is_condition |= expr.type == Type::boolean();
     if (expr.builtin != Builtin::checked_in_kernel)
-      for (Expr& operand : expr.operands) store_those_in(operand, is_condition);
-    if (!is_condition || !is_bound(expr)) return;
+      for (std::size_t i = 0; i < expr.operands.size(); ++i)
+        store_those_in(expr.operands[i], is_guarded || (is_lazy(expr) && i > 0), is_condition);
+    if (!is_condition || !is_bound(expr) || (is_guarded && fails_unchecked(expr))) return;
     const auto is_same = [&](const auto& known) { return same(known.first, expr); };
     auto known = std::ranges::find_if(stored_, is_same);
     if (known == stored_.end()) known = stored_.emplace(known, expr, stored(expr));
@@ -73,8 +74,12 @@ class RowBounds {
     };
     return element.op == Op::element && (is_computed(element) || may_be_sparse(element)) &&
            element.type.is_scalar() && follows_fewer(element, space_.indices) &&
-           node_count(read) <= kMostNodes && std::ranges::none_of(element.operands, is_unstored) &&
-           !needs_guard(builder_.program, without_checks(read));
+           node_count(read) <= kMostNodes && std::ranges::none_of(element.operands, is_unstored);
+  }
+
+  /// As a call in its subscript may. Such a bound is stored only if every index reads it.
+  bool fails_unchecked(const Expr& read) const {
+    return needs_guard(builder_.program, without_checks(read));
   }
 
   /// An int that fails where the read would in a kernel.
@@ -94,6 +99,7 @@ class RowBounds {
       return element;
     };
     const std::string name = builder_.program.arrays[array_of(element_of(read))].info.name;
+    if (fails_unchecked(read)) return store("the bounds from " + name, read);
     const Expr checks = checks_of(read);
     Expr passes = passes_checks(checks);
     if (constant_of(passes) != 1) passes = store("where " + name + " has a bound", passes);
@@ -152,7 +158,9 @@ void store_row_bounds(Builder& builder, Block& block) {
       RowBounds bounds(builder, written->region);
       Block bounds_first = builder.collect([&] {
         Sweep sweep = *written;
-        for (Expr* value : values_of(sweep.tasks[0])) bounds.store_those_in(*value);
+        Task& task = sweep.tasks[0];
+        for (Expr* value : values_of(task))
+          bounds.store_those_in(*value, task.mask && value != &*task.mask);
         builder.emit(std::move(sweep));
       });
       if (bounds.are_worth_storing)

@@ -2,8 +2,8 @@
 // (plan/support.h) knows the extremes only of dense operands at affine subscripts. So a bound that
 // is gathered, or read from a sparse array, is first stored for each row.
 //
-// That is done outside the read's guard, so it never fails: a row where the read would fail is only
-// marked. The sweep makes the read's checks for such rows, in the read's own place.
+// That is done outside the read's guard, so under one it never fails: a row where the read would
+// fail is only marked. The sweep makes the read's checks for such rows, in the read's own place.
 #pragma once
 
 #include "compiler/lower/builder.h"

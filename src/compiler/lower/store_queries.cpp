@@ -189,9 +189,10 @@ class StoreQuery {
       Block rest = builder_.collect([&] { banded.emit_without_sparse_sums(); });
       for (const auto& [band, formula] : bands)
         rest = builder_.collect([&] {
-          builder_.emit_sweep(
-              space_,
-              {Append{.array = band, .value = formula, .replaces = true, .if_few = are_few}});
+          builder_.emit_sweep(space_, {Append{.array = band,
+                                              .value = lower_value(builder_, formula, {space_}),
+                                              .replaces = true,
+                                              .if_few = are_few}});
           builder_.emit(If{are_few, std::move(rest), {}});
         });
       builder_.append(std::move(rest));
@@ -201,8 +202,10 @@ class StoreQuery {
 
   /// Declares an array for each such formula, and puts that in its place.
   void take_out_bands(Expr& expr, std::vector<std::pair<ArrayId, Expr>>& bands) const {
-    if (expr.type == Type::boolean() && !names_array(expr) &&
-        !follows_fewer(expr, space_.indices) && !needs_guard(builder_.program, expr)) {
+    if (nonzero_pattern(builder_, expr, space_.indices)) return;
+    if (expr.type == Type::boolean() && is_formula_of_bounds(expr) &&
+        !needs_guard(builder_.program, expr) && !may_stray(builder_, expr, space_) &&
+        has_plain_subscripts(expr)) {
       const ArrayId band = builder_.temporary("a band", Type::boolean(), space_.region);
       builder_.may_be_sparse.insert(band);
       bands.emplace_back(band, std::exchange(expr, builder_.at_index(band, space_)));
@@ -275,9 +278,9 @@ class StoreQuery {
 
   void scatter(const Listing& listing) const {
     if (!covers_sparse_array_)
-      check_at_corners(builder_, domain_, target_.operands,
-                       Region(builder_.program.arrays[array_].region),
-                       builder_.program.quoted_as_written(target_), target_.span);
+      check_at_zeros(builder_, domain_, target_.operands,
+                     Region(builder_.program.arrays[array_].region),
+                     builder_.program.quoted_as_written(target_), target_.span);
     Expr stored = target_;
     stored.operands = listing.translate(target_.operands);
     lower_scatter(builder_,
@@ -335,13 +338,15 @@ class StoreQuery {
              !follows_fewer(part, space_.indices);
     };
     if (domain_.mask.empty() || !contains(value_, has_all_indices)) return false;
-    const auto is_no_bound = [&](const Expr& part) {
+    return !names_array(domain_.mask[0]) || is_formula_of_bounds(domain_.mask[0]);
+  }
+
+  /// Whether it follows all the indices, and each array in it only some.
+  bool is_formula_of_bounds(const Expr& condition) const {
+    return !follows_fewer(condition, space_.indices) && !contains(condition, [&](const Expr& part) {
       return part.op == Op::reduce || is_table(part) ||
              (part.op == Op::element && !follows_fewer(part, space_.indices));
-    };
-    const Expr& mask = domain_.mask[0];
-    return !names_array(mask) ||
-           (!follows_fewer(mask, space_.indices) && !contains(mask, is_no_bound));
+    });
   }
 
   /// If the mask picks few indices, lists those, and makes the stores over that list.

@@ -44,6 +44,7 @@ std::set<ProductId> candidates(const Program& program) {
   return found;
 }
 
+/// A plain sum uses no parameter, so those need not agree.
 bool are_alike(const Program& program, const plan::Product& one, const plan::Product& other) {
   return one.matrix == other.matrix && one.transposed == other.transposed &&
          program.reductions[one.reduction].declaration ==
