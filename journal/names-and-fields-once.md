@@ -39,6 +39,7 @@ Left: `(0, b) * m` is refused if `b` has fewer dimensions than the first field, 
 | **Tie the call to the field, and follow the index through the callee's variables** | Chosen: `field_indices.h` |
 
 The callee gets whole records, and the statement's rule holds inside it: what uses the index is of its field, and a reduction that does not covers all. Where only a `var` or an element could carry the index, the program is refused.
+A call in it without the index, such as `at(x, 0)`, is tied too, unless it works on whole arrays. That was forgotten at first, and `at(x, k) - at(x, 0)` was refused.
 The cost is an instance of the function for each field, and one that is not written out gets every field as a table. `size(x)` in such a function is refused, as it is under `[R]`.
 
 ## How it was checked

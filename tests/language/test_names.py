@@ -17,6 +17,8 @@ CASES = {
     "default_that_is_a_record": ("fn f<R>(m: [R] f64, w: [R] f64 = m / max(m)) = sum(w)\nprint f(given)", "3"),
     "type_of_a_record": ("fn f(m: Model, w: [region_of(m.vp)] f64) = sum(w)\nprint f(given, 1)", "2"),
     "default_function": ("fn f(n: f64, g: fn = fn(v) = n * v) = g(3)\nprint f(2)", "6"),
+    "default_that_calls_a_parameter": ("fn f(a: f64, g: fn = abs, b: f64 = g(a)) = b\nprint f(-2)", "2"),
+    "later_parameter_in_a_tuple": ("fn f(v: ([0..n] f64, f64), n: int) = sum(v.0)\nprint f((1, 0), 3)", "3"),
     "region_of_a_formula": ("fn f<R = region_of(x), S>(b: [R] f64, x: [S] f64) = sum(b)\nprint f(1, 2 * y)", "2"),
     "region_of_a_default": ("fn f<R = [0..n]>(b: [R] f64, n: int = 3) = sum(b)\nprint f(1)", "3"),
     "region_of_a_generic": ("fn f<C, R = grow(C, 1)>(x: [C] f64, b: [R] f64) = sum(b)\nprint f(y, 1)", "4"),

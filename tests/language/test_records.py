@@ -56,6 +56,18 @@ MEANINGS = {
         "[100 300]",
     ),
     "number_beside_an_array": ("record N { a: [X] f64, b: f64 }\nprint (ramp, 5) * N(ramp, 2)", "{a = [1 4], b = 10}"),
+    "untyped_record_beside_an_index": (
+        generic("let up_to = fn(v, k) = sum[j in region_of(v) where j <= k](v[j]); [i in R] y = up_to(x, i)"),
+        "[100 300]",
+    ),
+    "named_record_beside_an_index": (
+        "fn up_to(k: int) = sum[j in region_of(m) where j <= k](m[j])\nvar y = m\n[i in region_of(m)] y = up_to(i)\nprint y.vs",
+        "[100 300]",
+    ),
+    "weights_of_two_ranks": (
+        "record Two { vp: [X, Z] f64, vs: [X] f64 }\n" + generic("y = x; [R] y *= (table, 2)", "Two(1, ramp)"),
+        "[2 4]",
+    ),
     "shape_in_a_closure": (generic("fn next(k: int) = x[(k + 1) % shape(x)]; [i in R] y = next(i)"), "[200 100]"),
     "sum_up_to_a_captured_index": (
         "fn call(f: fn) = f()\n" + generic("[i in R] y = call(fn() = sum[j in R where j <= i](x[j]))"),

@@ -87,14 +87,17 @@ TERMS = [
     "sum[e in R where flatten(e, R) <= P](x[e])",
     "count[e in R](x[e] < x[K])",
     "at_position(x, P)",
+    "at_position(x, 0)",
     "doubled(x[K])",
     "<sum(x)>",
     "<sum[e in R](x[e] * factor)>",
     "<sum[e in R](at_position(x, flatten(e, R)))>",
     "<total(2 * x)>",
+    "<squared(x)>",
 ]
 HELPERS = """fn at_position<R>(x: [R] int, p: int) -> int = x[unflatten(p, R)]
 fn total<R>(x: [R] int) = sum(x)
+fn squared<R>(x: [R] int) { let z = x * x; return sum(z) }
 fn call(f: fn) = f()
 let doubled = fn(a) = 2 * a
 """

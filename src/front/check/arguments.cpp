@@ -46,7 +46,7 @@ ArrayExpr check_one_value(Context& context, const syntax::Parameter& parameter,
 /// An array, or a group of them. Arrays that are `inout` stay apart, whatever their regions.
 ArrayExpr check_array(Context& context, const syntax::Parameter& parameter, const Syntax& written,
                       const std::optional<Region>& over = std::nullopt) {
-  const Temporarily all(context.names.takes_all_fields, true);
+  const Temporarily all(context.names.tied, Names::Tied::none);
   if (written.kind != Syntax::Kind::tuple) return check_fields(context, written, over);
   if (parameter.inout) return check_group(context, written);
   if (parameter.type.kind != Kind::array || !is_tuple(context, parameter.type.parts[0]))
@@ -108,7 +108,7 @@ std::vector<syntax::Parameter> for_caller(Context& context, const Signature& sig
 ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
                          const Syntax& written, const std::optional<Region>& over) {
   if (parameter.type.kind == Kind::group) {
-    const Temporarily all(context.names.takes_all_fields, true);
+    const Temporarily all(context.names.tied, Names::Tied::none);
     ArrayExpr whole = check_group(context, written);
     whole.is_place = name_of_place(context, written) != nullptr;
     return whole;

@@ -172,15 +172,19 @@ class Binder {
     for (std::size_t j = 0; j < arguments_.size(); ++j) {
       const syntax::Parameter& other = *signature_.parameters[j];
       if (j == i || !is_among(context_, used, other)) continue;
-      if (const auto use = used.find(written_name(context_, other));
-          use != used.end() && use->second.is_stored && !other.inout)
-        throw Mistake("bad-inout", written.span, "this would change `{}`, which is not `inout`",
-                      context_.name_facts[use->first].text);
       bind(j);
       scope[other.name.id()] = {binding_.arguments[j], other.name.span};
     }
     if (signature_.function) join_split_names(context_, *signature_.function, scope);
-    return signature_.around.with(std::move(scope));
+    const Temporarily names(context_.names, signature_.around.with(std::move(scope)));
+    // Only now is it known what a parameter that is a function does to its arguments.
+    UsedNames exactly = used_names(context_, written);
+    for (const syntax::Parameter* other : signature_.parameters)
+      if (const NameId name = written_name(context_, *other);
+          !other->inout && exactly[name].is_stored)
+        throw Mistake("bad-inout", written.span, "this would change `{}`, which is not `inout`",
+                      context_.name_facts[name].text);
+    return context_.names;
   }
 
   /// The default of a parameter that was split is checked once, and gives each field its part.

@@ -294,6 +294,12 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
           parameters[i].type.kind == syntax::TypeExpr::Kind::array)
         require_one_meaning(context, *group_in(*arguments[i]), call.span,
                             [&] { call_anything(context, call, stands); });
+    if (TiePointer tie = inherited_tie(context, callee_here, arguments)) {
+      callee_here.tie = std::move(tie);
+      if (!would_pass(context,
+                      [&] { call_with(context, callee_here, arguments, call.span, stands); }))
+        callee_here.tie = nullptr;
+    }
     return call_with(context, callee_here, std::move(arguments), call.span, stands,
                      call.expansion != nullptr);
   }

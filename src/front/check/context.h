@@ -206,6 +206,7 @@ struct PartType {
   enum class Takes { nothing, region, elements };  // Of one field.
   enum class Reading {                             // Of a tuple.
     value,
+    own_item,  // It is shared out, and a field may be unable to read the others' items.
     group,
     elements,  // A group of its items' elements at the present index.
   };
@@ -265,8 +266,9 @@ struct Names {
   std::deque<Scope> scopes;       // Inside the top level.
   FormulaType* typing = nullptr;  // Of the innermost formula, while it is being typed.
   TiePointer tie;                 // Of the present function.
-  bool takes_all_fields =
-      false;  // In spite of `tie`, as a whole reduction or an array argument does.
+  /// Which groups of that shape stand for its field. None does in a whole reduction or an array
+  /// argument, and any does in a reduction that uses the index.
+  enum class Tied { none, generic_groups, all_groups } tied = Tied::generic_groups;
 
   Names with(Scope scope) const {
     Names inner = *this;

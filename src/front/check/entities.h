@@ -113,6 +113,7 @@ struct Tie {
   Field field;
   bool is_certain = true;           // Otherwise it has only an element of that field, or a `var`.
   std::vector<VariableId> indices;  // Of a call: all such indices that are in force there.
+  bool is_inherited = false;        // The call has no index, but stands in a function that has.
 };
 
 /// A name whose declaration had a mistake. Statements that use it are dropped in silence.

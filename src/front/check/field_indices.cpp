@@ -31,7 +31,7 @@ bool gives_several_regions(Context& context, const Syntax& call) {
     const Temporarily domains(context.domains, {});
     FormulaType type{FormulaType::Kind::regions};
     const Temporarily innermost(context.names.typing, &type);
-    const Temporarily all(context.names.takes_all_fields, true);
+    const Temporarily all(context.names.tied, Names::Tied::none);
     several = std::holds_alternative<Region>(check_entity(context, call)) &&
               std::ranges::any_of(type.parts, [](const auto& part) {
                 return part.second.takes == PartType::Takes::region;
@@ -53,22 +53,30 @@ std::vector<VariableId> indices_in_force(const Context& context) {
 /// What a call or a reduction is given, directly or by the captures of functions.
 struct Given {
   void add(const Entity& entity) {
-    if (const auto* group = std::get_if<Group>(&entity))
-      has_generic_group |= group->shape.is_generic;
+    if (const auto* group = std::get_if<Group>(&entity)) shapes.push_back(group->shape);
     if (const Expr* value = std::get_if<Expr>(&entity)) values.operands.push_back(*value);
     if (const auto* function = std::get_if<FunctionName>(&entity);
         function && function->captures && seen.insert(function->captures).second)
       for (const Capture& capture : *function->captures) add(capture.symbol.entity);
   }
 
-  TiePointer tie(const Context& context) const {
-    return has_generic_group ? tie_of(context, values) : nullptr;
+  bool has_generic_group(const Field& field) const {
+    return std::ranges::any_of(
+        shapes, [&](const Shape& shape) { return shape.is_generic && agree(shape, field.shape); });
   }
 
   Expr values{Op::make_tuple};
-  bool has_generic_group = false;
+  std::vector<Shape> shapes;
   std::set<Captures> seen;
 };
+
+Given given_to(const FunctionName& callee, const Arguments& arguments) {
+  Given given;
+  given.add(callee);
+  for (const auto& argument : arguments)
+    if (argument) given.add(argument->entity);
+  return given;
+}
 
 bool has_generic_region(const syntax::Function& function, const syntax::TypeExpr& array) {
   return std::ranges::any_of(function.generics, [&](const syntax::Name& generic) {
@@ -108,6 +116,12 @@ void tie_to_region(Context& context, VariableId variable, const Syntax& region,
   std::get<Expr>(in_force.entity).operands.push_back(read_variable(context, variable));
 }
 
+bool is_tied(const Context& context, const Shape& shape) {
+  const Names& names = context.names;
+  return names.tie && agree(shape, names.tie->field.shape) &&
+         names.tied >= (shape.is_generic ? Names::Tied::generic_groups : Names::Tied::all_groups);
+}
+
 bool has_field_index(const Context& context) {
   return (context.names.tie && context.names.tie->is_certain) ||
          find_local(context, context.field_indices);
@@ -142,8 +156,8 @@ bool names_field_index(const Context& context, const Syntax& written) {
   Given given;
   for (const auto& [id, use] : used_names(context, written))
     if (const Symbol* symbol = find_local(context, id)) given.add(symbol->entity);
-  const TiePointer tie = given.tie(context);
-  return tie && tie->is_certain;
+  const TiePointer tie = tie_of(context, given.values);
+  return tie && tie->is_certain && given.has_generic_group(tie->field);
 }
 
 void require_certain(const Context& context, const Tie& tie, Span use) {
@@ -159,17 +173,17 @@ void require_certain(const Context& context, const Tie& tie, Span use) {
 void tie_call(Context& context, FunctionName& callee, Arguments& arguments, const Syntax& call) {
   const std::vector<VariableId> in_force = indices_in_force(context);
   if (in_force.empty()) return;
-  Given given;
-  given.add(callee);
-  for (const auto& argument : arguments)
-    if (argument) given.add(argument->entity);
-  const TiePointer found = given.tie(context);
+  const Given given = given_to(callee, arguments);
+  const TiePointer found = tie_of(context, given.values);
   if (!found) return;
   const bool has_index = follows_index(given.values, in_force) ||
                          (context.names.tie && context.names.tie->is_certain && found->is_certain);
   const Field& field = found->field;
+  const bool is_generic = given.has_generic_group(field);
+  const bool may_see_group = !given.shapes.empty() || !callee.module->is_library;
+  if (!is_generic && !(has_index && may_see_group)) return;
   callee.tie = std::make_shared<const Tie>(Tie{field, has_index, in_force});
-  if (FormulaType* type = context.names.typing; type && type->shape)
+  if (FormulaType* type = context.names.typing; is_generic && type && type->shape)
     type->parts[&call].takes = PartType::Takes::elements;
   // A parameter that is one array can only mean the one field.
   for (std::size_t i = 0; i < arguments.size(); ++i) {
@@ -183,11 +197,20 @@ void tie_call(Context& context, FunctionName& callee, Arguments& arguments, cons
   }
 }
 
+TiePointer inherited_tie(const Context& context, const FunctionName& callee,
+                         const Arguments& arguments) {
+  const TiePointer& own = context.names.tie;
+  if (callee.tie || !own || !own->is_certain || context.names.tied == Names::Tied::none ||
+      !given_to(callee, arguments).has_generic_group(own->field))
+    return nullptr;
+  return std::make_shared<const Tie>(Tie{own->field, true, own->indices, true});
+}
+
 std::string key_of_ties(const Context& context, const TiePointer& tie,
                         std::span<const Expr> values) {
   if (!tie) return "";
-  std::string key =
-      fmt::format("{} {} {:d}:", shape_key(tie->field.shape), tie->field.number, tie->is_certain);
+  std::string key = fmt::format("{} {} {:d}{:d}:", shape_key(tie->field.shape), tie->field.number,
+                                tie->is_certain, tie->is_inherited);
   for (const Expr& value : values) {
     const TiePointer own = tie_of(context, value);
     key += own ? fmt::format("{} {:d};", own->field.number, own->is_certain) : ";";

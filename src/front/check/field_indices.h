@@ -15,6 +15,8 @@ bool names_several_regions(Context& context, const Syntax& written);
 /// Ties `variable`, which runs over `region`, to that region's field if it has one. An index is
 /// then in force until the end of the innermost scope.
 void tie_to_region(Context& context, VariableId variable, const Syntax& region, DimensionName name);
+/// Whether such a group stands for the field that the present function is tied to.
+bool is_tied(const Context& context, const Shape& shape);
 /// Whether an index of one field is in force, or has been given to the present function.
 bool has_field_index(const Context& context);
 
@@ -28,9 +30,13 @@ bool names_field_index(const Context& context, const Syntax& written);
 /// Throws unless `use` is surely meant for the one field.
 void require_certain(const Context& context, const Tie& tie, Span use);
 
-/// Ties `callee` to a field, if it gets an index of that field and a group over a generic region,
-/// as arguments or by what it, or a function among them, has captured.
+/// Ties `callee` to a field, if it gets an index of that field: as an argument, or by what it, or a
+/// function among them, has captured.
 void tie_call(Context& context, FunctionName& callee, Arguments& arguments, const Syntax& call);
+/// In a tied function, `at(x, 0)` is of that field, as `x[0]` is. Gives the tie to try for such a
+/// call. It does not suit a function that computes whole arrays, or prints.
+TiePointer inherited_tie(const Context& context, const FunctionName& callee,
+                         const Arguments& arguments);
 /// Equal for calls whose values are tied alike.
 std::string key_of_ties(const Context& context, const TiePointer& tie,
                         std::span<const Expr> values);

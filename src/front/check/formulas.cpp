@@ -101,11 +101,9 @@ void add_group(Context& context, const Group& group, Takes takes, Span span) {
 
 Entity take_field(Context& context, const Group& group, Takes takes, Span span) {
   if (group.field) return computed(context, (*group.fields)[*group.field]);
-  if (const TiePointer tie = context.names.tie;
-      tie && group.shape.is_generic && !context.names.takes_all_fields) {
-    require_certain(context, *tie, span);
-    if (!agree(group.shape, tie->field.shape)) refuse_shape(group.shape, tie->field.shape, span);
-    return computed(context, (*group.fields)[tie->field.number]);
+  if (is_tied(context, group.shape)) {
+    require_certain(context, *context.names.tie, span);
+    return computed(context, (*group.fields)[context.names.tie->field.number]);
   }
   add_group(context, group, takes, span);
   return computed(context, group.fields->front());

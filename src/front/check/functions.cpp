@@ -206,6 +206,11 @@ void check_instance(Context& context, FunctionName function, CallBinding binding
   const std::size_t failures = context.failures;
   for (tree::Stmt& statement : check_body(context, written.body, written.name.span))
     checked.body.push_back(std::move(statement));
+  if (function.tie && function.tie->is_inherited &&
+      (tree::has_statement<tree::Parallel>(checked.body) ||
+       tree::has_statement<tree::DeclareArray>(checked.body) ||
+       tree::has_statement<tree::Print>(checked.body)))
+    throw Mistake();
   instance.result = context.routine.result;
   add_result_parameters(context, *instance.result, checked);
   return_inouts(checked, inouts);

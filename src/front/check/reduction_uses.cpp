@@ -262,7 +262,7 @@ bool suits_pairs(Context& context, const Syntax& call) {
 /// One result for all the fields of any groups in the reduction. Nothing if it uses an index of one
 /// field, as in `[i in R] y = sum[j in R](w(i, j) * x[j])`, and so belongs to that field.
 std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, FormulaType::Kind kind) {
-  const Temporarily all(context.names.takes_all_fields, true);
+  const Temporarily all(context.names.tied, Names::Tied::none);
   FormulaType type{kind};
   std::vector<CheckedUse> fields = check_each_field(
       context, call, type,
@@ -271,7 +271,7 @@ std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, Formul
   const FormulaType* outer = context.names.typing;
   for (const CheckedUse& field : fields)
     if (const TiePointer tie = tie_of(context, field.fold);
-        tie && (!context.names.tie || type.shape->is_generic)) {
+        tie && (!context.names.tie || agree(*type.shape, tie->field.shape))) {
       require_certain(context, *tie, call.span);
       return std::nullopt;
     }
@@ -306,14 +306,18 @@ Expr check_fold(Context& context, const Syntax& call) {
   const Syntax* bracket = take_apart(call).bracket;
   std::optional<Expr> result;
   const bool is_of_one_field = field_of(context, call) || names_field_index(context, call);
-  if (!is_of_one_field && (!bracket || names_several_regions(context, *bracket)))
+  const bool tries_all = !is_of_one_field && (!bracket || names_several_regions(context, *bracket));
+  if (tries_all)
     keep_if(context, [&] {
       result = fold_all_fields(context, call,
                                bracket ? FormulaType::Kind::regions : FormulaType::Kind::reduction);
       return result.has_value();
     });
-  return result ? std::move(*result)
-                : result_of(context, check_as_fold(context, call, Joining::nothing), call.span);
+  if (result) return std::move(*result);
+  const bool uses_index = (is_of_one_field || tries_all) && context.names.tied != Names::Tied::none;
+  const Temporarily tied(context.names.tied,
+                         uses_index ? Names::Tied::all_groups : context.names.tied);
+  return result_of(context, check_as_fold(context, call, Joining::nothing), call.span);
 }
 
 Expr check_scan(Context& context, const Syntax& scan) {

@@ -107,14 +107,14 @@ Expr countable(Context& context, const Expr& box, Expr count, Span span) {
 Entity size(const BuiltinCall& call) {
   Entity entity = check_entity(call.context, call.arguments[0]);
   if (const auto* group = std::get_if<Group>(&entity); group && call.arguments.size() == 1) {
-    if (has_field_index(call.context))
+    if (has_field_index(call.context) && (!call.context.names.tie || group->shape.is_generic))
       throw Mistake("several-fields", call.span,
                     "{} could count this field's elements, or those of all the fields",
                     quote(call.context, call.span))
           .help("for one field's, write `size(region_of(x))`; for all, name it first with `let`");
     Expr total = integer(0);
     const Passed whole(call.context, *group, call.arguments[0].span, "this");
-    const Temporarily all(call.context.names.takes_all_fields, true);
+    const Temporarily all(call.context.names.tied, Names::Tied::none);
     const auto box_of_field = [&](const Syntax& one, std::size_t) {
       return region_from(call.context, check_entity(call.context, one), one.span).box;
     };

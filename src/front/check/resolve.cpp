@@ -174,22 +174,24 @@ class Resolver {
   }
   void visit_all(auto&... parts) { (visit(parts), ...); }
 
+  void visit_arrays_again(syntax::TypeExpr& type) {
+    if (type.kind == syntax::TypeExpr::Kind::array) return visit(type);
+    for (syntax::TypeExpr& part : type.parts) visit_arrays_again(part);
+  }
+
   /// A type and a default see the generics and the parameters before theirs. An array's type also
   /// sees those after it.
   void visit_signature(std::vector<syntax::Name>& generics,
                        const std::vector<syntax::Parameter*>& parameters) {
-    const auto is_array = [](const syntax::Parameter* parameter) {
-      return parameter->type.kind == syntax::TypeExpr::Kind::array;
-    };
     for (syntax::Name& generic : generics) declare(generic, Sort::generic);
     for (syntax::Parameter* parameter : parameters) {
-      if (!is_array(parameter)) visit(parameter->type);
+      visit(parameter->type);
       visit(parameter->default_value);
       declare(parameter->name, sort_of(*parameter));
     }
     for (syntax::Parameter* parameter : parameters) {
       auto itself = scopes_.back().extract(parameter->name.text);
-      if (is_array(parameter)) visit(parameter->type);
+      visit_arrays_again(parameter->type);
       scopes_.back().insert(std::move(itself));
     }
   }

@@ -91,10 +91,13 @@ void refuse_stretching(const Context& context, const Operand& part, int rank) {
 
 /// In `m + 2 * (a, 0)`, the number does not fill the region of `a`: it has a field of its own.
 void keep_items_apart(FormulaType& type, const Syntax& written) {
-  if (const auto part = type.parts.find(&written);
-      part != type.parts.end() && part->second.has_unlike_items)
-    type.separate_tuples.insert(&written);
-  if (written.op || written.kind == Syntax::Kind::conditional)
+  if (written.kind == Syntax::Kind::tuple) {
+    PartType& part = type.parts[&written];
+    if (part.reading == PartType::Reading::value) part.reading = PartType::Reading::own_item;
+    if (part.has_unlike_items) type.separate_tuples.insert(&written);
+  }
+  if (written.kind == Syntax::Kind::conditional || written.op == Operator::negate ||
+      (written.op && written.op <= Operator::power))
     for (const Syntax& operand : written.operands) keep_items_apart(type, operand);
 }
 
@@ -104,10 +107,11 @@ void share_out(Context& context, Operand& operand, const Operand& other) {
   if (operand.value.type.kind != Type::Kind::tuple || field_of(context, *operand.written)) return;
   const std::optional<Field> field = field_of(context, *other.written);
   if (!field || !is_shared_out(context, operand.value, other, *field)) return;
+  const bool has_arrays = find_free_index(context, operand.value) != nullptr;
   operand.value = part_for(*field, std::move(operand.value), other.value.type);
   if (field->low_rank) refuse_stretching(context, operand, *field->low_rank);
   if (FormulaType* type = context.names.typing;
-      type && count_fields(field->shape) == field->shape.parts.size())
+      type && has_arrays && count_fields(field->shape) == field->shape.parts.size())
     keep_items_apart(*type, *operand.written);
 }
 

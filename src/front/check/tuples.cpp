@@ -291,6 +291,14 @@ ArrayExpr check_parts(Context& context, const Syntax& written) {
 Entity check_tuple_or_group(Context& context, const Syntax& written,
                             const std::function<Expr()>& plain) {
   const Reading reading = written.expansion ? written.expansion->part.reading : Reading::value;
+  if (reading == Reading::own_item) {
+    const Syntax& item = written.operands[written.expansion->field->number];
+    Expr copies = tuple_of(
+        std::vector(written.operands.size(),
+                    check_value(context, item.kind == Kind::named ? item.operands[0] : item)));
+    copies.type.field_names = field_names_of(written);
+    return copies;
+  }
   if (reading == Reading::group) return check_group(context, written).entity;
   if (reading == Reading::elements) return check_elements(context, written);
   if (!context.names.typing || context.names.typing->tuples == Tuples::elements) return plain();
