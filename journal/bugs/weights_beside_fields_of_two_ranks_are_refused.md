@@ -8,7 +8,8 @@
 
 **Fix.** Of a tuple that is shared out, each further field reads only its own item.
 
-**Cost.** `m + twice((a, 0))`, with a generic function of values, stays an error if the fields' regions differ. By the manual that is one array of pairs, over the region of `a`.
-0.2.0 gave the function the pair for one field and an item for the other, which is right only if it works item by item.
+In `m + twice((a, 0))`, which failed likewise, the items go to the function one by one, if it takes them.
 
-**Test.** `weights_of_two_ranks` in `tests/language/test_records.py`.
+**Cost.** Such a formula is checked three times.
+
+**Test.** `weights_of_two_ranks` and `weights_through_a_function` in `tests/language/test_records.py`.

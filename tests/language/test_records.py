@@ -68,6 +68,11 @@ MEANINGS = {
         "record Two { vp: [X, Z] f64, vs: [X] f64 }\n" + generic("y = x; [R] y *= (table, 2)", "Two(1, ramp)"),
         "[2 4]",
     ),
+    "weights_through_a_function": (
+        "record Pad { a: [X] f64, b: [0..3] f64 }\nfn twice<T>(v: T) = 2 * v\nfn swap<T>(v: T) = (v.1, v.0)\n"
+        "let (p, q) = (Pad(0, 0) + twice((ramp, 1)), m + swap((0, ramp)))\nprint p.b, q.vp",
+        "[2 2 2] [2 4]",
+    ),
     "shape_in_a_closure": (generic("fn next(k: int) = x[(k + 1) % shape(x)]; [i in R] y = next(i)"), "[200 100]"),
     "sum_up_to_a_captured_index": (
         "fn call(f: fn) = f()\n" + generic("[i in R] y = call(fn() = sum[j in R where j <= i](x[j]))"),

@@ -124,6 +124,7 @@ void find_type(Context& context, FormulaType& type, const std::function<void()>&
   };
   if (!keep_if(context, is_settled)) {
     type.separate_tuples = std::move(separate);
+    if (!would_pass(context, check)) type.separate_tuples.clear();  // A function takes only tuples.
     check();
   }
   for (const auto& [written, part] : type.parts)

@@ -90,15 +90,18 @@ void refuse_stretching(const Context& context, const Operand& part, int rank) {
 }
 
 /// In `m + 2 * (a, 0)`, the number does not fill the region of `a`: it has a field of its own.
-void keep_items_apart(FormulaType& type, const Syntax& written) {
+void keep_items_apart(FormulaType& type, const Syntax& written, bool is_argument = false) {
   if (written.kind == Syntax::Kind::tuple) {
     PartType& part = type.parts[&written];
-    if (part.reading == PartType::Reading::value) part.reading = PartType::Reading::own_item;
+    if (!is_argument && part.reading == PartType::Reading::value)
+      part.reading = PartType::Reading::own_item;
     if (part.has_unlike_items) type.separate_tuples.insert(&written);
   }
-  if (written.kind == Syntax::Kind::conditional || written.op == Operator::negate ||
+  const bool is_call = written.kind == Syntax::Kind::call;
+  if (is_call || written.kind == Syntax::Kind::conditional || written.op == Operator::negate ||
       (written.op && written.op <= Operator::power))
-    for (const Syntax& operand : written.operands) keep_items_apart(type, operand);
+    for (const Syntax& operand : written.operands)
+      keep_items_apart(type, operand, is_argument || is_call);
 }
 
 }  // namespace
