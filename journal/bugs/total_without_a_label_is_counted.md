@@ -1,10 +1,10 @@
 # A total without a known label was counted
 
-**Showed.** A last row `,2.25` or `Somme,2.25`, and `1.5,Mean`, were read as data.
+**Showed.** A last row `,2.25` or `Somme,2.25`, `1.5,Mean`, pandas's `All`, and a row `Mean` above a row `SD`, were read as data.
 
 **Cause.** Totals were known only by a list of words, and means only in the first cell.
 
-**Fix.** If the last row begins unlike the first, the numbers above it are added up, and it is refused if it is their sum. A statistic's name counts in any column.
+**Fix.** If the last row begins unlike the first, the numbers above it are added up, and it is refused if it is their sum. A word such as `Mean` counts wherever `Total` does. At first `Max` and `median` did too, but those are also a person and a method.
 
 **Cost.** Such a table is read once more.
 

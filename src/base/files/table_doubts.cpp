@@ -46,7 +46,7 @@ class Header {
     return (by_spaces_ && is_sentence(names_, is_comment(reading_.header))) ||
            (index_ > 0 && makes_a_legend_with(*top_.at(index_ - 1))) ||
            (top_.at(index_ + 1) != nullptr && makes_a_legend_with(*top_.at(index_ + 1))) ||
-           looks_like_a_row(reading_.header);
+           (looks_like_a_row(reading_.header) && !is_of_a_pivot_table());
   }
 
   /// A sort may have moved it there.
@@ -125,6 +125,13 @@ class Header {
   }
 
  private:
+  /// Such as `station,2019,2020`, above numbers in the columns that are wanted.
+  [[nodiscard]] bool is_of_a_pivot_table() const {
+    return !is_number(names_[0]) && std::ranges::all_of(reading_.columns, [&](const auto& column) {
+      return !column.patterns.empty() || reading_.held[column.index].numbers;
+    });
+  }
+
   /// The lines of a legend have the columns' numbers, or their units, one above the other.
   [[nodiscard]] bool makes_a_legend_with(const Line& line) const {
     if (is_comment(line.text) != is_comment(reading_.header) || reading_.is_row(line.text))

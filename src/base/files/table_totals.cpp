@@ -10,6 +10,8 @@
 namespace tessel::files {
 namespace {
 
+constexpr std::size_t kMostLabels = 1000;
+
 /// Such as MIN or STD, which may be a station.
 bool is_code(std::string_view cell) {
   return cell.size() <= 4 &&
@@ -57,8 +59,8 @@ void Totals::see_row(std::string_view row, const Cells& cells, const Cells& firs
     const bool is_remark = std::ranges::count(cells[i], ' ') > 1 && !is_leading &&
                            std::ranges::none_of(std::span(cells).subspan(i), is_number);
     const bool is_usual =
-        summary == Summary::statistic && ((summary_in(first) != Summary::none && !is_code(first)) ||
-                                          (!is_leading && is_code(cells[i])));
+        (summary == Summary::perhaps && !is_leading) ||
+        (!says_total(cells[i]) && summary_in(first) != Summary::none && !is_code(first));
     if (is_remark || is_usual) continue;
 
     const Text label{line, std::string(cells[i])};
@@ -66,17 +68,20 @@ void Totals::see_row(std::string_view row, const Cells& cells, const Cells& firs
         (is_leading && i > 0 && !first_row[0].empty()))
       refuse(label);
     // Further along a row, a word that comes again is one of its column's values.
-    if (++labels_ == 1 || is_leading) last_label_ = label;
-    if (summary != Summary::total) continue;
-    if (++totals_ == 1) last_label_ = label;
-    if (is_leading) leading_total_ = label;
+    sure_labels_ += summary == Summary::surely ? 1 : 0;
+    if (is_leading || sure_labels_ == 1) last_label_ = label;
+    if (is_leading && summary == Summary::surely && leading_.size() < kMostLabels) {
+      const auto [entry, is_new] = leading_.emplace(label.text, line);
+      if (!is_new) entry->second = 0;
+    }
   }
 }
 
 void Totals::finish(ByteSource& contents, const TableLayout& layout, const Cells& first_row) const {
   if (last_row_.line == 0) return;
   if (last_label_.line == last_row_.line) refuse(last_label_);
-  if (leading_total_.line != 0 && totals_ == 1) refuse(leading_total_);
+  for (const auto& [text, line] : leading_)
+    if (line != 0) refuse({line, text});
   // In any language, or with no label at all, a total does not begin as the other rows do.
   const std::string_view start = cells_of(last_row_.text, layout.separator)[0];
   const bool is_set_off = !layout.uses(0) && !first_row[0].empty() &&

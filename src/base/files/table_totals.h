@@ -1,6 +1,8 @@
 // A spreadsheet's rows of totals and means, which must not be read as data.
 #pragma once
 
+#include <map>
+
 #include "base/files/table_layout.h"
 
 namespace tessel::files {
@@ -19,9 +21,11 @@ class Totals {
   };
   [[noreturn]] static void refuse(const Text& label);
 
-  Text last_row_, last_label_, leading_total_;
+  Text last_row_, last_label_;
+  std::map<std::string, std::int64_t>
+      leading_;                          // Sure labels that begin a row: its line, or 0 if several.
   std::set<std::size_t> mixed_columns_;  // They began with a number, but have had other text.
-  std::int64_t labels_ = 0, totals_ = 0;
+  std::int64_t sure_labels_ = 0;
 };
 
 }  // namespace tessel::files

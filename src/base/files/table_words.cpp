@@ -113,17 +113,25 @@ bool names_a_time_of_day(std::string_view plain_name) {
                                "origin", "arrival", "onset", "pick"});
 }
 
-Summary summary_in(std::string_view cell) {
+bool says_total(std::string_view cell) {
   const auto is_total = [](std::string_view word) {
     return is_among(word, {"total", "totals", "subtotal", "grandtotal", "summe", "gesamt"});
   };
-  const std::string_view first = first_word(cell);
   // In capitals, SUM is also a station.
-  if (is_total(first) || is_total(last_word(cell)) || cell == "Sum") return Summary::total;
-  const bool is_statistic = is_among(first, {"sum", "mean", "median", "average", "avg", "count",
-                                             "std", "stdev", "min", "max", "minimum", "maximum"}) &&
-                            cell.substr(first.size(), 1).find_first_not_of(" :(.") == kNone;
-  return is_statistic ? Summary::statistic : Summary::none;
+  return is_total(first_word(cell)) || is_total(last_word(cell)) || cell == "Sum";
+}
+
+Summary summary_in(std::string_view cell) {
+  if (says_total(cell)) return Summary::surely;
+  const std::string_view first = first_word(cell);
+  const bool is_statistic =
+      is_among(first, {"all", "overall", "sum", "mean", "median", "average", "avg", "count", "std",
+                       "stdev", "min", "max", "minimum", "maximum"}) &&
+      cell.substr(first.size(), 1).find_first_not_of(" :(.") == kNone;
+  if (!is_statistic) return Summary::none;
+  return first.size() > 3 && is_capital(first[0]) && (is_small(first[1]) || first.size() > 5)
+             ? Summary::surely
+             : Summary::perhaps;
 }
 
 }  // namespace tessel::files

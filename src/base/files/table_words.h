@@ -28,8 +28,10 @@ bool introduces_names(std::string_view plain_name);
 
 bool names_a_time_of_day(std::string_view plain_name);
 
-enum class Summary { none, statistic, total };
-/// Whether a cell labels its row as `Mean` or `Grand total` does.
+/// `Mean` and `Grand total` are surely labels of a summary. `MIN`, `Max` and `median` may be a
+/// station, a person or a method.
+enum class Summary { none, perhaps, surely };
 Summary summary_in(std::string_view cell);
+bool says_total(std::string_view cell);
 
 }  // namespace tessel::files
