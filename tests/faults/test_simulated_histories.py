@@ -35,7 +35,7 @@ def test_no_history_breaks_a_rule():
     assert done.returncode == 0, f"{done.stdout}{done.stderr}Replay one with: {SIMULATOR} histories SEED"
 
 
-@pytest.mark.parametrize("seed", [9_704, 19_571])
+@pytest.mark.parametrize("seed", [9_704, 19_571, 1_000_612, 1_020_734, 1_033_387])
 def test_nor_does_one_that_did(seed):
     assert simulate(SIMULATOR, seed, 1).returncode == 0
 

@@ -15,6 +15,7 @@ import pytest
 from held import SIMULATED, printed
 from lives import ONE_MACHINE, on_one_and_on_two, run_and_kill, step_until_saved
 from support import facts, wait_until
+from test_tunables import step_until
 
 UPDATING = "input model: [0..?] f64\niterate k in 0..60 { model += 1 }\nprint max(model)\noutput model\noutput other = model"
 
@@ -376,7 +377,7 @@ def test_a_raised_inner_limit_counts(tessel, outer, settings, total):
     assert run(tessel, *SIMULATED, "--set=limit=90", *settings).stdout == f"{total}\n"
 
 
-COUNTING = 'tunable limit = 100\nvar u: [0..9] int\nwrite u to "first.npy"\niterate k in 0..limit { u += 1 + held(k); print k }\nprint "done"'
+COUNTING = 'tunable limit = 1000\nvar u: [0..9] int\nwrite u to "first.npy"\niterate k in 0..limit { u += 1 + held(k); print k }\nprint "done"'
 
 
 def test_a_limit_that_is_raised_while_a_lost_output_is_computed_takes_the_end_back(held):
@@ -387,9 +388,13 @@ def test_a_limit_that_is_raised_while_a_lost_output_is_computed_takes_the_end_ba
         (held.directory / name).unlink()
     held.tessel.write("", "trace")
     held.allow(0)
-    run_and_kill(held, 1, *SIMULATED)
+    again = held.submit(*SIMULATED)
+    k = step_until_saved(held, 1)
+    again.signal(signal.SIGUSR1)
+    step_until(held, k, lambda: again.process.poll() is not None)
+    again.wait(75)
     held.allow()
-    assert held.submit(*SIMULATED, "--set=limit=120").wait().stdout.split() == [*map(str, range(120)), "done"]
+    assert held.submit(*SIMULATED, "--set=limit=1020").wait().stdout.split() == [*map(str, range(1020)), "done"]
 
 
 def test_a_backup_that_is_unpacked_over_its_job_is_refused(held):
@@ -398,10 +403,10 @@ def test_a_backup_that_is_unpacked_over_its_job_is_refused(held):
     held.submit(*SIMULATED).wait()
     held.wait_until_gone()
     shutil.copytree(held.job, held.directory / "backup")
-    held.submit(*SIMULATED, "--set=limit=110").wait()
+    held.submit(*SIMULATED, "--set=limit=1010").wait()
     held.wait_until_gone()
     shutil.copytree(held.directory / "backup", held.job, dirs_exist_ok=True)
-    assert "from one backup" in held.submit(*SIMULATED, "--set=limit=120").wait(75).stderr
+    assert "from one backup" in held.submit(*SIMULATED, "--set=limit=1020").wait(75).stderr
 
 
 def test_outputs_on_one_machine_are_known_by_their_contents(tessel, tmp_path):
@@ -422,3 +427,11 @@ def test_a_result_that_rests_on_a_removed_input_says_so(tessel, tmp_path):
     run(tessel)
     (tmp_path / "s2.npy").unlink()
     assert "s2.npy, which is no longer there" in run(tessel).stderr
+
+
+@on_one_and_on_two
+def test_a_run_from_the_start_does_not_find_its_own_result(tessel, tmp_path, machines):
+    tessel.write('var u: [0..9] int\nif exists("u.npy") { u += 100 }\nwrite u to "first.npy"\niterate k in 0..3 { u += 1 }\nprint max(u)\noutput u')
+    run(tessel, *machines)
+    (tmp_path / "first.npy").unlink()
+    assert run(tessel, *machines).stdout == "3\n" and np.load(tmp_path / "first.npy")[0] == 0

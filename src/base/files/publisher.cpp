@@ -71,8 +71,10 @@ void Publisher::bring_forward_those_before(const job::Output& write) {
 
 void Publisher::read_log() {
   if (!has_recovered_) {
-    for (const job::Output& write : log_.standing())
+    for (const job::Output& write : log_.standing()) {
       files_[write.file.path].published[write.dataset] = Mark::of(write);
+      files_[write.file.path].predates_log = true;
+    }
     std::vector<Entry> entries;
     for (const std::string& bytes : log_.read())
       entries.push_back(encoding::decode<Entry>(bytes).value());
@@ -514,7 +516,9 @@ bool Publisher::has_departed(const job::Output& write) {
   const std::optional<Destinations::Look> look = destinations_.look_at(write.file.path);
   const File& file = files_[write.file.path];
   if (!look) return true;
-  if (look->stamp == file.stamp && file.touches == 0) return false;
+  if (look->stamp == file.stamp && file.touches == 0 &&
+      (write.dataset.empty() || !file.predates_log))
+    return false;
   // Others may add to an HDF5 file.
   return write.hash == 0 ? write.dataset.empty() || file.was_removed : !destinations_.holds(write);
 }

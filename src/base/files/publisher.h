@@ -209,6 +209,7 @@ class Publisher {
     /// one.
     int touches = 0;
     bool was_removed = false;
+    bool predates_log = false;  // So it may have been touched unseen before the first merge.
     Clock::duration last_merge{};
   };
 

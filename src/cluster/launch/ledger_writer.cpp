@@ -214,7 +214,8 @@ std::optional<life::Lasting> LedgerWriter::before(const job::ClosingLines& closi
 
 void LedgerWriter::add_end(const Outcome& outcome, Durability durability) const {
   const life::Book& book = ledger_->book();
-  if (const auto& closing = outcome.summary.closing_lines)
+  if (const auto& closing = outcome.summary.closing_lines;
+      closing && outcome.status != ExitStatus::try_later)
     if (const std::optional<life::Lasting> lasting = before(*closing))
       book.add(request_.run, *lasting, durability);
   if (outcome.status != ExitStatus::done) {

@@ -134,6 +134,7 @@ void Records::forget_outputs() const {
 void Records::reopen(Course course, const std::vector<job::Output>& standing) {
   const bool repeats_end = course == Course::repeat_end;
   remember_outputs(ledger_, summary_);
+  if (request_.keeps_points() && finished_.empty()) name_leftovers(request_);
   forget_outputs();
   if (request_.keeps_points() && repeats_end)
     RestartPoints::recall_last(*ledger_.folder());
@@ -151,6 +152,12 @@ void consent_to_recompute(Request& request) {
   request.consent.given = true;
   if (summary && is_scratch_cleared(request, *summary))
     request.consent.named = std::max(request.consent.named, std::optional(summary->iterations));
+}
+
+void name_leftovers(const Request& request) {
+  if (const std::string names = names_of_published(request.job_folder); !names.empty())
+    Display(request).say(fmt::format(
+        "an unfinished run wrote to {}. What this one does not write again stays", names));
 }
 
 void require_first_inputs(const Request& request) {

@@ -58,6 +58,9 @@ class Records final : public life::Records {
 /// for a machine that has probably cleared its scratch.
 void consent_to_recompute(Request& request);
 
+/// Of an unfinished run on one machine. The next may not write the same files.
+void name_leftovers(const Request& request);
+
 /// Throws a Refusal if a run from the start would apply a finished job to its own result.
 void require_first_inputs(const Request& request);
 

@@ -36,13 +36,6 @@ void keep_tunables(Request& request, const Json& earlier) {
   Display(request).say("running from the start, and keeping " + life::describe_values(kept));
 }
 
-/// The next run may not write the same files.
-void name_leftovers(const Request& request) {
-  if (const std::string names = names_of_published(request.job_folder); !names.empty())
-    Display(request).say(fmt::format(
-        "an unfinished run wrote to {}. What this one does not write again stays", names));
-}
-
 /// For an unfinished job that has no restart point.
 void publish_from_the_start(const Request& request) {
   PublishedLog log(request.job_folder);
@@ -103,7 +96,12 @@ void prepare_run_here(const Request& request) {
     ledger.reopen(facts.run, facts.turn + 1);
   else if (!RestartPoints::is_one_in(*ledger.folder()))
     publish_from_the_start(request);
+  // From the start again, `glob` and `exists` must not find the job's own files too early.
+  const job::Inputs inputs =
+      RestartPoints::is_one_in(*ledger.folder()) ? job::Inputs() : ledger.inputs().read();
   ledger.inputs().clear();
+  for (const auto& [name, input] : inputs)
+    if (input.kind == job::Input::Kind::listing) ledger.inputs().add(input);
   ledger.clear_log();
 }
 
@@ -123,7 +121,7 @@ void begin_another_job(Request& request, const std::optional<Json>& earlier, boo
   // Without job.json it may be what is left of a copy, and list the places of its original.
   if (!earlier) node::OutputPlaces(ledger.folder()).clear();
   if (!earlier && has_used_keys(ledger))
- node::OutputPlaces(ledger.folder()).add(request.job.output_directory);
+    node::OutputPlaces(ledger.folder()).add(request.job.output_directory);
   if (!has_used_keys(ledger)) forget_outputs(ledger.folder(), "", known_places(request));
   RestartPoints::remove(*ledger.folder());
   Attic(ledger.folder()).clear();

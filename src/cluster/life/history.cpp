@@ -74,6 +74,7 @@ class TakingUp {
     const bool starts_over =
         late || (has_change && command_.is_on_one_machine && !records_.has_restart_point());
     if (has_change && !is_starting_over()) take_end_back(starts_over);
+    if (starts_over && !late) records_.reopen(Course::from_the_start, {});
     if (starts_over) start_over();
     return {course, starts_over};
   }

@@ -84,7 +84,10 @@ RestartPoints::RestartPoints(const Request& request, const job::Job& job, LocalO
       terms_(portable_terms_hash(request)),
       period_(request.save_period),
       board_(job.processes) {
-  if (is_one_in(*job_folder_)) resume();
+  if (is_one_in(*job_folder_))
+    resume();
+  else
+    inputs_ = node::InputList(job_folder_).read();
   if (!request.tunables.empty()) {
     changes_ =
         life::place_changes(node::book_in(job_folder_), job::Place{.early = job::Place::kMayBeEarly}
@@ -205,7 +208,8 @@ void RestartPoints::note_input(const job::Input& input) {
   if (input.kind == job::Input::Kind::listing) return unwritten_listings_.push_back(input.name());
   // If the job fails, its user may mend this input.
   if (!saved_outputs_) saved_outputs_.emplace(attic_, outputs_.publisher(), frontier_);
-  if (next_ && next_->has_lines && !next_->saved_outputs) next_->saved_outputs.emplace(attic_, outputs_.publisher(), frontier_);
+  if (next_ && next_->has_lines && !next_->saved_outputs)
+    next_->saved_outputs.emplace(attic_, outputs_.publisher(), frontier_);
 }
 
 void RestartPoints::prepare_for(const std::vector<job::Output>& writes) {
@@ -259,7 +263,8 @@ bool RestartPoints::order() {
     give_up_for_now(error.what());
     return false;
   }
-  next_ = {.point = {.id = board_.order(epoch_), .processes = job_.processes}, .earlier_names = std::move(names)};
+  next_ = {.point = {.id = board_.order(epoch_), .processes = job_.processes},
+           .earlier_names = std::move(names)};
   return true;
 }
 
@@ -345,7 +350,8 @@ void RestartPoints::remove_the_rest() const {
     needed.insert(copy_of(latest_, rank, job_.tiles).file_name());
   const OwnFolder own = folder();
   for (const std::string& name : own.names())
-    if (!needed.contains(name) && !latest_.kept.contains(name) && !name.starts_with(kReadBack)) own.remove(name);
+    if (!needed.contains(name) && !latest_.kept.contains(name) && !name.starts_with(kReadBack))
+      own.remove(name);
 }
 
 void RestartPoints::finish() {

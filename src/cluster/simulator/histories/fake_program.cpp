@@ -6,7 +6,8 @@
 namespace tessel::simulator {
 
 life::Limits FakeProgram::limits() {
-  return {{"first", {life::Limit::Ends::earlier_loop, true, kPreset}}, {"limit", {life::Limit::Ends::last_loop, true, kPreset}}};
+  return {{"first", {life::Limit::Ends::earlier_loop, true, kPreset}},
+          {"limit", {life::Limit::Ends::last_loop, true, kPreset}}};
 }
 
 int FakeProgram::value_of(const std::string& name, int preset) const {
@@ -16,7 +17,9 @@ int FakeProgram::value_of(const std::string& name, int preset) const {
 void FakeProgram::tune(const job::Changes& changes) {
   while (made_.size() < changes.size()) {
     const job::Change& change = changes[made_.size()];
-    if (!change.is_placed || !change.place.is_reached_at({iteration_, std::ssize(lines_)})) return;
+    if (!change.is_placed || iteration_ < change.applied ||
+        !change.place.is_reached_at({iteration_, std::ssize(lines_)}))
+      return;
     values_ = life::latest_values(values_, {&change, 1});
     made_.emplace_back(change).applied = iteration_;
   }
