@@ -6,8 +6,8 @@
 
 **Cause.** Whether an array starts sparse was judged from a loop's trips, at the tunable's first value. Storage decides how sums are grouped.
 
-**Fix.** It is judged at the tunable's default, whatever `--set` says. Taking the trips as unknown was not built, since a vast history could then never start sparse.
+**Fix.** A tunable is unknown to that judgement. Our first fix took its default, [which was wrong](small_set_limit_is_refused_for_its_defaults_memory.md).
 
-**Cost.** An array that the default would fill starts dense, although `--set` gives it few stores.
+**Cost.** A large history that such a loop fills may start sparse, as it does under `iterate while`. That was not timed.
 
 **Test.** `test_a_historys_storage_does_not_depend_on_the_first_limit` in `tests/launch/test_copies_and_stores.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** Above 2^36 indices the test follows the store, and looks only where the stored matrix has a NaN. Turning each `if` into a mask was not built: it would miss `A + (if i == j then 0.1 else 0)`.
 
-**Cost.** If such a formula reads the array that it stores, the test sees the new values when it asks whether the NaN was only copied.
+**Cost.** In such a store, a NaN that only decides a condition is missed where both the matrix that is read and the result are zero.
 
 **Test.** `test_a_vast_band_is_tested_at_its_nonzeros` in `tests/runtime/test_nan_traps.py`.

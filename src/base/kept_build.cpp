@@ -161,6 +161,15 @@ bool is_kept(const OwnFolder& builds, const std::string& id) {
   return builds.has(id + "/bin/tessel");
 }
 
+/// A backup may come to lie where the job once was, and must not be taken for its original.
+void forget_places_left(const OwnFolder& jobs, const std::string& job) {
+  for (const std::string& name : jobs.names()) {
+    if (name == job || fs::path(name).stem() != fs::path(job).stem()) continue;
+    const std::string place = jobs.read(name).value_or("");
+    if (!place.empty() && !status_if_present(place + "/job.json")) jobs.replace(name, "");
+  }
+}
+
 void keep(const fs::path& path, const std::string& id, const std::string& job,
           const std::string& directory) {
   // Whatever the umask, nobody else may write in a folder that is made on the way.
@@ -172,6 +181,7 @@ void keep(const fs::path& path, const std::string& id, const std::string& job,
   if (!jobs.has(job) || (!directory.empty() && jobs.read(job) != directory))
     jobs.replace(job, directory);
   jobs.remove(job + kMissed);
+  forget_places_left(jobs, job);
   open_safe_folder(path);  // Or the copy would never be run.
   if (is_kept(builds, id)) return;
   // Thousands of nodes may share this folder, and one copy serves them all.

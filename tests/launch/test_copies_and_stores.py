@@ -139,8 +139,29 @@ def test_a_stop_is_asked_for_by_the_name_that_format_1_knows(held, tessel):
     run.wait(None)
 
 
-def test_a_historys_storage_does_not_depend_on_the_first_limit(tessel):
-    program = tessel.write("""tunable limit = 100
+def test_a_backup_at_an_old_place_is_no_original(held, tessel):
+    saved = stop_at(held, held.submit(*SIMULATED), 20)
+    shutil.copytree(held.job, held.directory / "work")
+    shutil.rmtree(held.job)
+    command = ["run", *held.arguments("--job", "work", *SIMULATED)]
+    stop_at(held, tessel.start(*command), saved + 10, "work")
+    shutil.copytree(held.directory / "work", held.job)
+    held.allow()
+    tessel(*command)
+    assert (held.directory / "work/log").read_text() == printed()
+
+
+def test_a_short_trial_needs_no_room_for_the_default_limit(tessel):
+    program = tessel.write("""tunable limit = 10_000_000
+        var history: [0..10_000_000, 0..100_000] f64
+        iterate k in 0..limit { [i in 0..100_000] history[k, i] = 1 + i % 2 }
+        print int(sum(history))""")
+    assert tessel("run", program, "-n", 2, "--set", "limit=10").stdout == "1500000\n"
+
+
+@pytest.mark.parametrize("declaration", ["tunable limit = 100", "tunable limit: int"])
+def test_a_historys_storage_does_not_depend_on_the_first_limit(tessel, declaration):
+    program = tessel.write(declaration + """
         region Line = [0..4096]
         var history: [0..4096, Line] f64
         iterate k in 0..limit { if k % 4 == 0 { [i in Line] history[k div 4, i] = random(k, i) } }

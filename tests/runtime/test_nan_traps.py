@@ -73,7 +73,9 @@ def test_a_row_from_c_is_looked_at(tessel, way):
 
 
 @pytest.mark.parametrize("formula, total", [("if i == j then 2 * w[i] else if abs(i - j) == 1 then -w[i] else 0", "2"),
-                                            ("if i == j then A + w[i] else A", "2000000")])
+                                            ("if i == j then A + w[i] else A", "2000000"),
+                                            ("if A > 0 then A / sqrt(w[i]) else 0", "1000000"),
+                                            ("if i == j then (if abs(w[i]) > 0 then 1 / w[i] else 1) else 0", "1000000")])
 def test_a_vast_band_is_tested_at_its_nonzeros(tessel, formula, total):
     program = tessel.write(f"""param has_gap = false
         region R = [0..1_000_000]
@@ -85,3 +87,9 @@ def test_a_vast_band_is_tested_at_its_nonzeros(tessel, formula, total):
         print int(sum(A))""")
     assert tessel("run", program, "--trap-nan", "-n2").stdout == total + "\n"
     assert "NaN at index (0, 0)" in tessel("run", program, "--trap-nan", "-n2", "--set", "has_gap=true", status=1).stderr
+
+
+@pytest.mark.parametrize("statement", ["where i > 0] A = if i == j then sqrt(w[i]) else 0", "where i == j] A = sqrt(w[i])"])
+def test_so_is_one_under_a_mask(tessel, statement):
+    program = tessel.write(f"region R = [0..1_000_000]; var A: [R, R] f64; var w: [R] f64 = 1; w[7] = -1\n[i in R, j in R {statement}\nprint sum(A)")
+    assert "NaN at index (7, 7)" in tessel("run", program, "--trap-nan", "-n2", status=1).stderr

@@ -16,9 +16,8 @@
 namespace tessel::node {
 namespace {
 
-std::int64_t times_slept(const std::filesystem::path& thread) {
+std::int64_t times_slept(const std::string& status) {
   constexpr std::string_view kLabel = "\nvoluntary_ctxt_switches:";
-  const std::string status = read_or_nothing(thread / "status");
   const std::size_t at = status.find(kLabel);
   return at == std::string::npos ? 0 : std::stoll(status.substr(at + kLabel.size()));
 }
@@ -45,6 +44,13 @@ std::optional<std::string> state_of(pid_t thread) {
   for (long offset = -kRedZone; offset < kFrame; offset += sizeof(long))
     add(::ptrace(PTRACE_PEEKDATA, thread, integers.rsp + offset, 0L));
   const bool stopped_for_a_signal = stop.si_status >> 8 == 0;
+  // A few calls, such as a read from a socket that has a timeout, fail at any stop. This has the
+  // kernel make the call again, unless the thread is about to handle a signal of its own.
+  constexpr std::int64_t kRestartUnlessHandled = -514;
+  if (std::int64_t(integers.orig_rax) >= 0 && std::int64_t(integers.rax) == -EINTR) {
+    integers.rax = kRestartUnlessHandled;
+    ::ptrace(PTRACE_SETREGS, thread, 0L, &integers);
+  }
   ::ptrace(PTRACE_DETACH, thread, 0L, stopped_for_a_signal ? long{stop.si_status} : 0L);
   integers.rip = integers.eflags = integers.orig_rax = 0;
   add(integers);
@@ -69,8 +75,10 @@ std::future<std::optional<std::string>> ask_for_state(pid_t thread) {
 
 bool SpinWatch::may_spin(const std::filesystem::path& thread) {
   constexpr std::int64_t kOurOwnStops = 2;
-  const std::int64_t sleeps = times_slept(thread);
-  if (sleeps > std::exchange(sleeps_, sleeps).value_or(sleeps) + kOurOwnStops) {
+  const std::string status = read_or_nothing(thread / "status");
+  const std::int64_t sleeps = times_slept(status);
+  if (sleeps > std::exchange(sleeps_, sleeps).value_or(sleeps) + kOurOwnStops ||
+      status.find("\nState:\tR") == std::string::npos) {
     states_.clear();
     return false;
   }

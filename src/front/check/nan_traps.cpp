@@ -245,12 +245,12 @@ class Trapper {
       test = either(test, computes_nan(store.value));
     const Test is_vast = test ? fills_a_vast_matrix(store, span) : std::nullopt;
     if (!is_vast) return fail_where(store.domain, test, span, element);
-    emit(
-        context_,
-        tree::If{*is_vast,
-                 collect(context_, [&] { fail_where(store.domain, loses_nan(store.value), span); }),
-                 collect(context_, [&] { fail_where(store.domain, test, span); })},
-        span);
+    emit(context_,
+         tree::If{*is_vast,
+                  collect(context_,
+                          [&] { fail_where(store.domain, at_nonzeros_read(store, *test), span); }),
+                  collect(context_, [&] { fail_where(store.domain, test, span); })},
+         span);
   }
 
   /// In what a member brings to the array `total`.
@@ -282,18 +282,30 @@ class Trapper {
 
   void trap_after(const tree::Parallel& store, Span span) {
     const Test is_vast = fills_a_vast_matrix(store, span);
-    const Test test = is_vast ? gives_nan(store.value) : std::nullopt;
-    if (!test) return;
+    if (!is_vast) return;
     const Expr stored{.op = Op::element,
                       .type = store.value.type,
                       .operands = store.subscripts,
                       .id = store.array.value};
-    const Expr is_nan =
-        both(compare(Op::not_equal, stored, zero_of(stored.type)), holds_nan(stored));
+    Test test = gives_nan(store.value);
+    if (test) test = both(holds_nan(stored), *test);
+    const auto is_target = [&](const Expr& part) {
+      return part.op == Op::element && part.id == stored.id;
+    };
+    if (!tree::find_expr(store.value, is_target)) test = either(loses_nan(store.value), test);
+    if (!test) return;
+    test = both(compare(Op::not_equal, stored, zero_of(stored.type)), *test);
     emit(context_,
-         tree::If{*is_vast,
-                  collect(context_, [&] { fail_where(store.domain, both(is_nan, *test), span); })},
+         tree::If{*is_vast, collect(context_, [&] { fail_where(store.domain, test, span); })},
          span);
+  }
+
+  /// Before a vast store. Whatever else it computes is tested after it.
+  static Test at_nonzeros_read(const tree::Parallel& store, const Expr& test) {
+    const Expr* element = read_of_matrix(store.value);
+    if (!element && !store.domain.mask.empty()) element = read_of_matrix(store.domain.mask[0]);
+    if (!element) return std::nullopt;
+    return both(compare(Op::not_equal, *element, zero_of(element->type)), test);
   }
 
   /// No test can visit all of such a matrix, and only the store knows where its nonzeros will be.
@@ -301,8 +313,8 @@ class Trapper {
     const auto is_index = [](const Expr& subscript, tree::VariableId index) {
       return subscript.op == Op::variable && subscript.id == index.value;
     };
-    if (store.subscripts.size() < 2 || !store.domain.mask.empty() ||
-        !store.value.type.is_number() || totals_.contains({store.array, span}) ||
+    if (store.subscripts.size() < 2 || !store.value.type.is_number() ||
+        totals_.contains({store.array, span}) ||
         !std::ranges::equal(store.subscripts, store.domain.indices, is_index))
       return std::nullopt;
     return is_vast(store.domain.region, std::ssize(store.subscripts));

@@ -162,13 +162,8 @@ compiler::Options compiler_options(const ProgramOptions& options, const LoadedPr
                                    int tiles) {
   const lower::FileFormats formats =
       formats_of_files(program.tree, program.input_directory, program.bindings);
-  // Storage decides bits, so it may not depend on the value with which a tunable happens to start.
-  auto parameters = program.parameters;
-  for (const tree::Parameter& parameter : program.tree.parameters)
-    if (parameter.is_tunable && !parameter.required)
-      parameters.erase(program.tree.variables[parameter.variable].name);
   const auto arrays = interpret::foresee_arrays(
-      program.tree, {parameters, program.input_directory, "", program.bindings});
+      program.tree, {program.parameters, program.input_directory, "", program.bindings});
   return {.fuse = !options.no_fusion,
           .formats = formats,
           .sizes = lower::choose_by_size(program.tree, formats, arrays, tiles)};

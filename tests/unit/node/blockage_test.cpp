@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -103,6 +104,27 @@ TEST(Blockage, CountsAProcessThatOnlySpins) {
 
 TEST(Blockage, ButNotOneThatComputes) {
   EXPECT_LE(most_looks_at(count_on), int{SpinWatch::kMostStates});
+}
+
+TEST(Blockage, CutsNoWaitShort) {
+  const int pids[] = {::fork()};
+  if (pids[0] == 0) {
+    const int poller = ::epoll_create1(0);
+    epoll_event event{};
+    for (int wait = 0; wait < 500; ++wait) {
+      for (volatile int turn = 0; turn < 200'000;) turn = turn + 1;
+      if (::epoll_wait(poller, &event, 1, 2) != 0) ::_exit(1);
+    }
+    ::_exit(0);
+  }
+  // A node is not its workers' parent, so it has no part in their ends.
+  const pid_t watcher = ::fork();
+  for (Blockage blockage; watcher == 0;) blockage.look_for_idlers(pids);
+  int status = 0;
+  ::waitpid(pids[0], &status, 0);
+  ::kill(watcher, SIGKILL);
+  ::waitpid(watcher, nullptr, 0);
+  EXPECT_EQ(status, 0);
 }
 
 TEST(Blockage, NorOneThatSpinsWhileItsChildComputes) {
