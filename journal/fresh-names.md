@@ -26,4 +26,11 @@ Five bugs followed with the default mount options. Two lost data.
 ## The test
 `tests/nfs/test_names_on_nfs.py`, on NFS 3 with `nolock` and on 4.2. Four machines add 40 datasets to one file; `TESSEL_ADDITIONS=125` makes that 500. NFS 3 with `lockd` was not run.
 
-Each addition still leaves the other runs' file as `all.replaced-*.h5`, since a writer without locks cannot be seen on a file server.
+The additions alone were run at full size, in that guest, with 125 from each machine:
+
+| | NFS 3, `nolock` | NFS 4.2 |
+|---|---|---|
+| 16550526 | All 500, and four times status 0, in 32 minutes | The same, in 38 minutes |
+| 0.2.0 | 127. Three runs ended with a stale handle, and at least 17 datasets that had been published were lost | 127. Likewise three runs ended with 75, and at least 1 was lost |
+
+[The old versions](bugs/replaced_copies_stay_on_nfs.md) are kept for five minutes.

@@ -5,12 +5,17 @@
 **Cause.** A writer was known only by its lock.
 
 **Fix.** A read lease shows any writer on this machine, if the file is the user's own and on a local disk. It is asked for at the start of a write and just before the rename. Tessel closes its own draft for writing before the rename,
-so that a frozen worker is not taken for such a program. A writer without locks on a network file system, or of another user's file, cannot be seen by any means; `docs/files.md` says so.
+so that a frozen worker is not taken for such a program.
 
 **Cost.** A few system calls for each write. Any program that keeps the file open for writing now has the write refused after ten seconds.
 
-**Closed by** [writing once](../write-once.md). Where a writer would not show, the old file is kept under a visible name. What remains is a writer without locks that opens the job's own last file on a file server, which would ruin it beside any other HDF5 writer too.
+**On a file server,** or for another user's file, there is no lease. The old file is then kept under a visible name, unless it is exactly the job's own last one, or holds only the dataset that is replaced. We believed that such a writer could not be seen by any means.
+That was wrong: on opening a file for writing, the library sets a flag in its superblock, in old and new versions and with locking off too. A file with that mark is now always kept, which closes the second exception. It is not waited for, since a crash leaves the mark for good.
+We hoped that this would close the first too, but a test of it passed without the change: a mark that has arrived changes the file's date anyway.
 
-**Test.** `test_another_users_file_is_kept_since_a_writer_whose_locking_is_off_would_not_show` in `tests/files/test_replacing.py`. What remains is expected to fail in `tests/files/test_limits_of_formats.py`. Keeping every old version would cure it, at the price of a copy of the file for each merge.
+**Still open.** Another machine's client may hold the mark in its cache for half a minute. A writer that opens the job's own last file in that time is not seen.
+Keeping every version for some minutes would cover it, and was not built. While an old version exists, other clients go on opening it by its cached name, so writers that do lock would be led into it.
+
+**Test.** `test_another_users_file_is_kept_since_a_writer_whose_locking_is_off_would_not_show` in `tests/files/test_replacing.py`, and `test_or_to_one_that_held_only_what_a_run_replaces` in `tests/files/test_limits_of_formats.py`. What is open is expected to fail there.
 
 **Found by** a tester of clients and connectors.

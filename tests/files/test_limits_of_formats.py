@@ -10,14 +10,42 @@ ON_NFS = """#include <sys/vfs.h>
 int fstatfs(int file, struct statfs* system) { return *system = (struct statfs){.f_type = 0x6969}, 0; }"""
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="hdf5_writer_without_locks_loses_its_work")
-def test_a_writer_without_locks_may_add_to_the_jobs_own_file_on_a_file_server(tessel, tmp_path):
+def between_two_additions(tessel, tmp_path):
     build_library(tmp_path / "pacer.so", PACER)
     build_library(tmp_path / "nfs.so", ON_NFS)
     (pace := Pace(tmp_path / "pace")).hold(0)
     program = tessel.write(f'extern fn held(k: int) -> int from "{tmp_path}/pacer.so"\nwrite 1 to "m.h5:a"\nwrite held(0) to "m.h5:b"')
     run = tessel.start("run", program, "-n", 1, env={"PACE": str(pace.folder), "LD_PRELOAD": str(tmp_path / "nfs.so"), "ASAN_OPTIONS": "verify_asan_link_order=0"})
     pace.wait_for(0)
+    return run, pace
+
+
+def test_a_writer_without_locks_may_add_to_the_jobs_own_file_on_a_file_server(tessel, tmp_path):
+    run, pace = between_two_additions(tessel, tmp_path)
+    with h5py.File(tmp_path / "m.h5", "r+", locking=False) as file:
+        pace.release(0)
+        said = run.wait().stderr
+        file["late"] = 2
+    [kept] = tmp_path.glob("m.replaced-*.h5")
+    with h5py.File(kept) as file:
+        assert file["late"][()] == 2 and kept.name in said
+
+
+def test_or_to_one_that_held_only_what_a_run_replaces(tessel, tmp_path):
+    build_library(tmp_path / "nfs.so", ON_NFS)
+    command = "run", tessel.write('write 1 to "m.h5:a"'), "--interpret"
+    tessel(*command)
+    with h5py.File(tmp_path / "m.h5", "r+", locking=False) as file:
+        tessel(*command, env={"LD_PRELOAD": str(tmp_path / "nfs.so"), "ASAN_OPTIONS": "verify_asan_link_order=0"})
+        file["late"] = 2
+    [kept] = tmp_path.glob("m.replaced-*.h5")
+    with h5py.File(kept) as file:
+        assert file["late"][()] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="hdf5_writer_without_locks_loses_its_work")
+def test_so_may_one_whose_mark_has_not_reached_the_server(tessel, tmp_path):
+    run, pace = between_two_additions(tessel, tmp_path)
     with open(tmp_path / "m.h5", "r+b") as opened:
         pace.release(0)
         run.wait()

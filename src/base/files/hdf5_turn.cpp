@@ -24,6 +24,7 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr int kCareful = O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
+constexpr std::string_view kReplaced = ".replaced-";
 
 std::string turn_path(const std::string& target) {
   return fmt::format("{}/.{}.turn", directory_of(target), shortened(file_name_of(target)));
@@ -133,6 +134,18 @@ bool OldHdf5File::shows_writers() const {
   return is_on_own_disk(file_) && has_writer(file_).has_value();
 }
 
+/// The superblock lies at 0, or after a user block of 512 bytes times a power of two.
+bool OldHdf5File::is_marked_as_open() const {
+  std::string block(24, '\0');
+  for (std::int64_t at = 0; at + std::ssize(block) <= file_.size();
+       at = std::max<std::int64_t>(512, 2 * at)) {
+    file_.read_at(at, std::as_writable_bytes(std::span(block)));
+    const char version = block[8], flags = block[version < 2 ? 20 : 11];
+    if (block.starts_with("\x89HDF\r\n\x1a\n")) return (flags & 1) != 0;
+  }
+  return false;
+}
+
 /// The library locks a file that it writes exclusively. A shared lock keeps it out, and is not in
 /// the way of its readers. Its locking may be off, so this also waits for any writer that shows.
 void OldHdf5File::keep_library_out() const {
@@ -169,6 +182,32 @@ bool OldHdf5File::has_late_writer(std::uint64_t stamp,
     std::this_thread::sleep_for(2ms);
   }
   return lasting_stamp(status()) != stamp;
+}
+
+std::string aside_name(const std::filesystem::path& target, std::optional<std::uint64_t> stamp) {
+  return fmt::format(
+      "{}{}{}{}", shortened(target.stem()), kReplaced,
+      stamp ? fmt::format("{:08x}", std::uint32_t(*stamp)) : unique_suffix().substr(0, 8),
+      target.extension().string());
+}
+
+void remove_cleared_asides(const std::string& directory) try {
+  // An NFS client may open the old file by its old name for a minute, and keep a write for half.
+  constexpr std::int64_t kSeconds = 300;
+  for (const std::filesystem::path& path : paths_in(directory)) {
+    const std::string name = path.filename();
+    const std::size_t mark = name.rfind(kReplaced);
+    if (mark == std::string::npos) continue;
+    const std::string target =
+        path.parent_path() / (name.substr(0, mark) + path.extension().string());
+    const std::optional<struct stat> kept = fresh_status(path),
+                                     folder = fresh_status(directory + "/.");
+    if (kept && folder && name == aside_name(target, lasting_stamp(*kept)) &&
+        folder->st_mtime - kept->st_ctime > kSeconds && fresh_status(target))
+      unlink(path.c_str());
+  }
+} catch (const std::runtime_error&) {
+  // A later run will.
 }
 
 }  // namespace tessel::files

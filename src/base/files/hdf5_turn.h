@@ -11,6 +11,7 @@
 
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
@@ -52,6 +53,9 @@ class OldHdf5File {
   struct stat status() const;
   /// Whether a program that has it open for writing would show, even with its locking off.
   bool shows_writers() const;
+  /// Whether it has the mark that the library sets while it has a file open for writing, even with
+  /// its locking off. Another machine's may show half a minute late, and a crash leaves it there.
+  bool is_marked_as_open() const;
   /// Throws a WorldError unless it is still at its path, with that stamp, and has no writer.
   void expect_untouched(std::uint64_t stamp) const;
   /// Once it has been replaced: whether a program has written to it, or is seen to be able to.
@@ -63,5 +67,13 @@ class OldHdf5File {
 
   FileDescriptor file_;
 };
+
+/// `survey.replaced-1a2b3c4d.h5`, so that it opens as `survey.h5` did. With the stamp that it has
+/// now, it is kept only **on suspicion** of a writer that nothing shows.
+std::string aside_name(const std::filesystem::path& target, std::optional<std::uint64_t> stamp);
+
+/// Removes the files that are kept there on suspicion, if a writer would have shown by now. It
+/// tells the time by the directory's last change, and reports nothing.
+void remove_cleared_asides(const std::string& directory);
 
 }  // namespace tessel::files

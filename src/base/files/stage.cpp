@@ -103,6 +103,7 @@ void remove_abandoned(const FileDescriptor& opened, const std::string& directory
                                             : is_on_own_disk(opened) || has_lost_its_heir(path);
     if (is_gone) clear_up_after_run(path);
   }
+  remove_cleared_asides(directory);
 }
 
 }  // namespace
@@ -199,7 +200,9 @@ std::optional<std::string> reveal_stage(const fs::path& path) {
 void remove_stages(const std::string& directory, const std::string& job) {
   const std::vector<fs::path> stages = own_folders_in(directory, prefix_of(job));
   for (const fs::path& path : stages) remove_stage(path);
-  if (!stages.empty()) sync_removals(directory);
+  if (stages.empty()) return;
+  remove_cleared_asides(directory);
+  sync_removals(directory);
 }
 
 void remove_staged_drafts(const std::string& directory, const std::string& job,

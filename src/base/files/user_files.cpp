@@ -27,12 +27,6 @@ std::optional<Stage> stage_of(const job::StagedFile& file) {
   return Stage::find(file);
 }
 
-/// `survey.replaced-1a2b3c4d.h5`, so that it opens as `survey.h5` did.
-std::string aside_name(const fs::path& target) {
-  return fmt::format("{}.replaced-{}{}", shortened(target.stem()), unique_suffix().substr(0, 8),
-                     target.extension().string());
-}
-
 /// The name may be a link to another file, which the library finds only from the destination's
 /// directory. False if the file cannot have a second name there.
 bool add_from_beside(const Stage& stage, const std::string& name, const std::string& placement,
@@ -126,19 +120,23 @@ void UserFiles::make_candidate(const Request& request, Candidate& candidate) {
   candidate.file.bytes = status.st_size;
   candidate.stamp = lasting_stamp(status);
   if (request.keeps_old) {
-    candidate.aside = aside_name(target);
+    candidate.aside = aside_name(target, std::nullopt);
     candidate.was_changed = true;
   }
   if (!old_) return;
 
-  // Where a writer would not show, the old file stays, unless it has nothing of anybody else's: it
-  // is the job's own, or it is on a file server and had only what is now written anew.
+  // Where a writer would not show, the old file stays if the library has marked it as open. It also
+  // stays for a while unless it has nothing of anybody else's: it is the job's own, or it is on a
+  // file server and had only what is now written anew.
   const bool had_only_that = request.steps.size() == 1 && !is_on_own_disk(old_->file()) &&
                              old_->status().st_size == last.file.bytes &&
                              status.st_size == last.file.bytes;
-  candidate.aside = aside_name(target);
-  candidate.keeps_aside =
-      !old_->shows_writers() && candidate.old_stamp != request.own_stamp && !had_only_that;
+  const bool is_blind = !old_->shows_writers(), is_open = is_blind && old_->is_marked_as_open();
+  const bool is_suspect = is_blind && !is_open && !request.keeps_old &&
+                          candidate.old_stamp != request.own_stamp && !had_only_that;
+  candidate.aside =
+      aside_name(target, is_suspect ? std::optional(candidate.old_stamp) : std::nullopt);
+  candidate.keeps_aside = is_open || is_suspect;
 }
 
 void UserFiles::fill(const Request& request, const std::string& name) const {
@@ -243,6 +241,7 @@ void UserFiles::settle_aside(const Candidate& candidate, const std::string& targ
         fmt::format("somebody changed {} while the job ran, so that is kept as {}", target, path));
   if (is_replaced && (aside->has_late_writer(candidate.old_stamp, show) || candidate.keeps_aside)) {
     show();
+    remove_cleared_asides(directory_of(target));
     // A later publisher comes here again, with the last entry of the log.
     return tell_(fmt::format(
         "{} is kept as {}, since another program may have it open for writing. If none has, you "
