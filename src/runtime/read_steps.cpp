@@ -253,6 +253,7 @@ void run_step(Worker& worker, const plan::Read& read) {
   files::Intake intake = file.is_input ? unless_one_machine_lacks(worker, read.file, as_input)
                                        : read_into(worker, instance, file.location);
   worker.written.end_read();
+  if (worker.member_files) worker.member_files->end_read();
   intake.is_own = !file.is_input;
   if (worker.team.rank() == 0)
     note_intake(worker, file.is_input ? file.location.path : file.asked, intake);

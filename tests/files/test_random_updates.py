@@ -85,4 +85,4 @@ def test_a_write_back_is_refused_exactly_if_it_would_lose_something(tessel: Any,
             assert look(path) == [(phase, x + added, y) for phase, x, y in ROWS], (seed, text)
         else:
             assert run.returncode == 1 and "would be lost" in run.stderr, (seed, text, run.stderr)
-            assert path.read_bytes() == before or (way == ["--interpret"] and len(look(path)) == len(ROWS)), (seed, text)
+            assert path.read_bytes() == before, (seed, text)

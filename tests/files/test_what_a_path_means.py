@@ -245,3 +245,14 @@ def test_a_member_may_not_read_a_variable_that_an_earlier_one_made_longer(tessel
     records(tmp_path / "m.nc")
     program = tessel.write(f"param n = 4\neach k in 0..2 {{ if k == 0 {{ {GROW} }} else {{ {LOOK} }} }}")
     assert "another member has written" in tessel("run", program, "-n", 2, status=1).stderr
+
+
+def test_inner_members_read_their_outer_members_file_side_by_side(tessel):
+    program = tessel.write("""each s in 0..1 on 3 tiles {
+      var u: [0..1000] f64 = 1
+      var total = 0.0
+      write u to "u.h5"
+      each k in 0..12 { input v: [0..?] f64 from "u.h5:u"; total += sum(v) }
+      print total
+    }""")
+    assert tessel("run", program, "-n", 3).stdout == "12000\n"

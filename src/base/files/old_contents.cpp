@@ -135,7 +135,9 @@ TableForm form_to_keep(const Location& output, const Declared& array,
                        const std::optional<Location>& old, const Intakes& intakes) {
   if (std::ranges::count(intakes, Format::table, &Intake::format) == 0 || !old || !open_old(*old))
     return {array, separator_for(output)};
-  const std::optional<TableLayout> layout = layout_of_old(*old, intakes, array);
+  std::optional<TableLayout> layout = layout_of_old(*old, intakes);
+  // A resident job's writes are published at once, so the table may be this array's already.
+  if (!layout) layout = layout_of_old(*old, {{.element = array.element}});
   const std::optional<TableForm> form =
       layout ? form_of_update(*old, *layout, array) : std::nullopt;
   if (!form) refuse_to_lose(output, "columns");

@@ -88,14 +88,11 @@ TableForm::TableForm(const Declared& array, char separator) : separator(separato
   if (!array.element.field_names.empty()) notes.emplace(0, header);
 }
 
-std::optional<TableLayout> layout_of_old(const Location& old, Intakes intakes,
-                                         const Declared& array) {
-  // Where writes are published at once, the table may be this array's already.
-  intakes.push_back({.format = Format::table, .element = array.element});
+std::optional<TableLayout> layout_of_old(const Location& old, const Intakes& intakes) {
   std::optional<TableLayout> found;
   for (const Intake& intake : intakes) {
-    if (found && (!found->header.empty() || &intake == &intakes.back())) break;
     if (std::optional<TableLayout> layout = layout_for(old, intake)) found = std::move(layout);
+    if (found && !found->header.empty()) break;
   }
   return found;
 }

@@ -22,8 +22,7 @@ struct TableForm {
 
 /// As one of those readings found it, but with all its rows. One that took columns by their names
 /// comes first. Nothing if the table has since been replaced by another that none of them fits.
-std::optional<TableLayout> layout_of_old(const Location& old, Intakes intakes,
-                                         const Declared& array);
+std::optional<TableLayout> layout_of_old(const Location& old, const Intakes& intakes);
 
 /// The old table's columns in their order, then any new ones, and every line that is no row.
 /// Nothing if the array lacks one of its columns.

@@ -31,6 +31,12 @@ std::string part_written(const Location& output) {
   return format_of(output) == Format::hdf5 ? full_name(output.meant_dataset()) : "";
 }
 
+void refuse_link_to_written(const Location& input, const std::string& written) {
+  throw UserError(fmt::format(
+      "cannot read {}: it links to {}, which the job has written. Read that by its own name",
+      input.path, written));
+}
+
 void WriteTable::add(const std::string& path, const std::string& part, Write write) {
   files_[entry_of_(path)].written[part] = std::move(write);
 }
@@ -45,6 +51,13 @@ bool WriteTable::add(const std::string& path, const Intake& intake) {
   if (same != known.end()) return std::exchange(*same, intake) != intake;
   known.push_back(intake);
   return true;
+}
+
+bool WriteTable::is_input(const std::string& path) const {
+  const auto file = files_.find(entry_of_(path));
+  return file != files_.end() &&
+         !std::ranges::all_of(file->second.read | std::views::values | std::views::join,
+                              &Intake::is_own);
 }
 
 WriteTable::File WriteTable::File::under(File later) const {

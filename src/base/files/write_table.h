@@ -21,6 +21,9 @@ std::string full_name(const std::string& dataset);
 /// That of the dataset which a write replaces, or "" if it replaces the whole file.
 std::string part_written(const Location& output);
 
+/// The HDF5 library follows an external link by itself, and cannot be sent to a stage.
+[[noreturn]] void refuse_link_to_written(const Location& input, const std::string& written);
+
 class WriteTable {
  public:
   struct Write {
@@ -61,6 +64,7 @@ class WriteTable {
   void add(const std::string& path, const std::string& part, Write write);
   /// Returns whether the table has changed.
   bool add(const std::string& path, const Intake& intake);
+  bool is_input(const std::string& path) const;  // The program has read the user's values there.
   void forget_intakes(const std::string& path) { files_[entry_of_(path)].read.clear(); }
   void clear() { files_.clear(); }
 

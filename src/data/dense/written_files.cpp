@@ -236,12 +236,9 @@ void WrittenFiles::note_input(const files::Location& location) {
   if (hdf5_inputs_.emplace(text, location).second) unfollowed_.push_back(text);
   // That starts a process, which a job that only reads can do without.
   if (host_.takes_snapshots() || !files_.empty()) follow_links();
-  // The HDF5 library follows a link by itself, and cannot be sent to the stage.
   for (auto [link, end] = linked_.equal_range(text); link != end; ++link)
     if (files_.contains(link->second))
-      throw UserError(fmt::format(
-          "cannot read {}: it links to {}, which the job has written. Read that by its own name",
-          location.path, files_.at(link->second).path));
+      files::refuse_link_to_written(location, files_.at(link->second).path);
 }
 
 void WrittenFiles::follow_links() {

@@ -72,11 +72,7 @@ class WrittenFiles {
   /// The last write of each series, in the order in which those began.
   const std::vector<job::Output>& list() const { return list_; }
   bool has_written(const std::string& path) const;
-  /// How many writes there have been, and the number of the last to that file or dataset, or 0.
   std::int64_t writes() const { return writes_; }
-  std::int64_t last_write_to(const files::Location& location) const {
-    return table_.last_write_to(location);
-  }
   const files::WriteTable& table() const { return table_; }
   /// As in WriteTable, but it throws for a dataset that is missing.
   files::WriteTable::Meant meant_by(const files::Location& as_output,

@@ -58,16 +58,14 @@ void Interpreter::run_members(const tree::Loop& loop) {
   members_writes_.pop_back();
 }
 
-void Interpreter::note_write(const files::Location& location) {
-  table_.add(location.path, files::part_written(location), {++writes_});
+void Interpreter::note_write(const files::Location& location, files::Shape pending) {
+  table_.add(location.path, files::part_written(location), {++writes_, std::move(pending)});
   written_.add(location.path, writes_);
 }
 
 void Interpreter::refuse_other_members_file(const files::Location& location) const {
-  if (members_writes_.empty()) return;
-  const std::int64_t write = table_.last_write_to(location);
   for (const auto& [first, end] : members_writes_)
-    if (first < write && write <= end)
+    if (first < end && table_.has_changed(location, first, end))
       throw UserError(tree::reads_other_members_file(to_string(location)));
 }
 

@@ -13,6 +13,7 @@ Outcome run(const tree::Program& program, const Settings& settings, const Printe
   const SubnormalMode mode(program.subnormals);
   Interpreter interpreter(program, settings, print);
   on_large_stack([&] { interpreter.execute(program.main); });
+  interpreter.replace_inputs();
   return interpreter.outcome();
 }
 

@@ -10,7 +10,7 @@
 
 #include "base/files/lists.h"
 #include "base/files/shapes.h"
-#include "base/files/write_table.h"
+#include "base/files/write_array.h"
 #include "front/interpret/array.h"
 #include "front/interpret/externs.h"
 #include "front/interpret/interpret.h"
@@ -34,6 +34,7 @@ class Interpreter {
   Bytes evaluate(const tree::Expr& expr);
 
   void declare(tree::VariableId variable, Bytes value);
+  void replace_inputs() { held_.publish(); }
   const Outcome& outcome() const { return outcome_; }
 
   Bytes identity(const Reducer& reducer);
@@ -125,7 +126,7 @@ class Interpreter {
   Flow run(const tree::Read& stmt, Span span);
   Flow run(const tree::Write& stmt, Span span);
   std::string show(const tree::Text& text);
-  files::Location input_location(const tree::File& file);
+  files::WriteTable::Meant file_to_read(const tree::File& file);
   files::Declared describe(tree::ArrayId id, files::Shape shape) const;
 
   // texts.cpp
@@ -135,7 +136,7 @@ class Interpreter {
 
   // each.cpp
   void run_members(const tree::Loop& loop);
-  void note_write(const files::Location& location);
+  void note_write(const files::Location& location, files::Shape pending);
   void refuse_other_members_file(const files::Location& location) const;
 
   // interpreter.cpp
@@ -163,6 +164,7 @@ class Interpreter {
   };
   std::vector<Writes> members_writes_;
   files::WriteTable table_;
+  files::HeldWrites held_;  // Those that replace inputs.
   std::map<std::string, std::string>
       matrices_;  // The array in each .npz file, by `files::entry_of`.
   std::int64_t writes_ = 0;

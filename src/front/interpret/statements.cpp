@@ -162,18 +162,18 @@ Flow Interpreter::run(const tree::Print& stmt, Span) {
 
 Flow Interpreter::run(const tree::Fail& stmt, Span span) { fail(span, show(stmt.text)); }
 
-files::Location Interpreter::input_location(const tree::File& file) {
+files::WriteTable::Meant Interpreter::file_to_read(const tree::File& file) {
   const std::string path = show(file.path);
   const auto from = [&](const std::string& directory) {
     return file.name.empty()
                ? files::for_array(files::locate(path, directory), file.subject)
                : files::find_input(file.name, settings_.input_directory, settings_.bindings);
   };
-  const auto meant =
-      table_.meant_by(from(settings_.output_directory), from(settings_.input_directory));
+  auto meant = table_.meant_by(from(settings_.output_directory), from(settings_.input_directory));
   table_.expect_found(meant);
   refuse_other_members_file(meant.location);
-  return meant.location;
+  meant.location.grown = table_.grown_shape(meant.location);
+  return meant;
 }
 
 files::Declared Interpreter::describe(tree::ArrayId id, files::Shape shape) const {
@@ -184,8 +184,8 @@ files::Declared Interpreter::describe(tree::ArrayId id, files::Shape shape) cons
 
 Flow Interpreter::run(const tree::Measure& stmt, Span) {
   const auto declared = describe(stmt.array, files::Shape(program_.arrays[stmt.array].rank));
-  declare(stmt.variable,
-          to_bytes(files::measure(input_location(stmt.file), declared, stmt.dimension)));
+  declare(stmt.variable, to_bytes(files::measure(held_.place_of(file_to_read(stmt.file)), declared,
+                                                 stmt.dimension)));
   return Flow::next;
 }
 
@@ -237,7 +237,8 @@ Flow Interpreter::run(const tree::Fourier& stmt, Span) {
 Flow Interpreter::run(const tree::Read& stmt, Span) {
   Array& target = *array(stmt.array);
   const files::Shape shape = shape_of(target.region);
-  files::Location location = input_location(stmt.file);
+  const files::WriteTable::Meant meant = file_to_read(stmt.file);
+  files::Location location = held_.place_of(meant);
   tree::for_each_node<tree::Read>(program_, [&](const tree::Read& read, Span) {
     location.note_input(read.file.name.empty() ? read.file.subject : read.file.name);
   });
@@ -246,8 +247,8 @@ Flow Interpreter::run(const tree::Read& stmt, Span) {
   files::Reader reader(location, describe(stmt.array, shape));
   reader.read_run(0, files::volume(shape), target.elements.data());
   files::Intake intake = reader.intake();
-  intake.is_own = table_.last_write_to(location) != 0;
-  table_.add(location.path, intake);
+  intake.is_own = meant.write != 0;
+  table_.add(meant.location.path, intake);
   std::vector<std::int64_t> all(target.storage == Storage::sparse ? files::volume(shape) : 0);
   std::iota(all.begin(), all.end(), 0);
   drop_signs_of_zeros(stmt.array, all);
@@ -274,10 +275,16 @@ Flow Interpreter::run(const tree::Write& stmt, Span) {
   const std::string entry = files::entry_of(location.path);
   if (files::format_of(location) == files::Format::npz)
     files::expect_one_array_in_npz(location, std::exchange(matrices_[entry], location.name));
-  files::write_array(location, describe(stmt.array, shape_of(source.region)),
-                     source.elements.data(), {.intakes = table_.intakes_for(location)});
+  const files::Declared declared = describe(stmt.array, shape_of(source.region));
+  const bool waits = table_.is_input(location.path);
+  const files::DraftOptions options{.intakes = table_.intakes_for(location), .is_read_back = waits};
+  if (waits)
+    held_.write(location, declared, source.elements.data(), options);
+  else
+    files::write_array(location, declared, source.elements.data(), options);
   outcome_.outputs.push_back(location.path);
-  note_write(location);
+  note_write(location, waits && files::format_of(location) == files::Format::hdf5 ? declared.shape
+                                                                                  : files::Shape());
   return Flow::next;
 }
 

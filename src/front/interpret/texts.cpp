@@ -29,12 +29,12 @@ files::Found Interpreter::search(const files::Search& search) {
 }
 
 files::Lists::Folder Interpreter::folder() {
-  // The lines are kept, since a later write replaces the file at once.
   const auto claim_input = [this](const std::string& path) {
-    const files::Location location = input_location({"", {{path}}});
+    const files::Location location = file_to_read({"", {{path}}}).location;
     if (std::ranges::count(outcome_.outputs, files::entry_of(location.path), files::entry_of))
       files::refuse_lines_of_own_file(path);
     lines_[path] = files::lines_of(location);
+    table_.add(location.path, files::Intake());
   };
   return {[this](const files::Search& asked) { return search(asked); }, claim_input,
           [this](const std::string& path) { return lines_.at(path); }};

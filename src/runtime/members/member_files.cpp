@@ -12,7 +12,7 @@ namespace tessel::runtime::members {
 void MemberFiles::begin_member(std::int64_t member) {
   member_ = member;
   own_.reset();
-  folder_.reset();
+  copies_.clear();
 }
 
 FileToRead MemberFiles::choose(Question question, const files::Location& as_output,
@@ -102,24 +102,28 @@ FileToRead MemberFiles::read_back(const files::WriteTable::Meant& meant,
   files::Location location = meant.location;
   events_.emplace_back(Opened{member_, location});  // An earlier member may have made it longer.
   location.grown = whole.grown_shape(location);
-  const Wrote& write = std::get<Wrote>(events_[meant.write - 1]);
-  folder_.emplace(location.path);
+  const auto [folder, is_new] = copies_.try_emplace(meant.write, location.path);
+  location.path = folder->second.path() / files::file_name_of(location.path);
+  if (is_new) make_copy(std::get<Wrote>(events_[meant.write - 1]), location.path, whole);
+  return {location, false, "", meant.location.path};
+}
+
+void MemberFiles::make_copy(const Wrote& write, const std::string& path,
+                            const files::WriteTable& whole) {
   files::Location copy = write.location;
-  copy.path = folder_->path() / files::file_name_of(location.path);
+  copy.path = path;
   const plan::Array& array = write.array_in(worker_.plan);
   const files::Declared declared = describe(array, dense::shape_of(write.region));
   TeamOfOne alone;
   dense::ArrayFiles writer(alone.team);
   Instance instance = instance_to_write(alone.team, write.values, write.region, array.element);
-  const files::DraftOptions options{.old = files::Location{location.path},
+  const files::DraftOptions options{.old = files::Location{write.location.path},
                                     .intakes = whole.intakes_for(write.location),
                                     .is_read_back = true};
   if (instance.is_sparse())
     sparse::write_entries(writer, copy, declared, instance.sparse->sorted(alone.team), options);
   else
     writer.write(copy, declared, *instance.dense, options);
-  const std::string asked = std::exchange(location.path, copy.path);
-  return {location, false, "", asked};
 }
 
 Answer answer_member(Worker& worker, const Question& question) try {

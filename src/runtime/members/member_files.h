@@ -25,17 +25,15 @@ class MemberFiles {
   /// Among the job's files, and the member's own.
   files::Found search(const files::Search& search);
   void write(Wrote write);
+  void end_read() { copies_.clear(); }
   void note_intake(const std::string& path, const files::Intake& intake);
 
-  /// For an `each` inside the member: whether it has written there after so many events.
+  /// For an `each` inside the member.
   std::int64_t events() const { return std::ssize(events_); }
   const files::WrittenNames& written() { return own().names; }
   const files::WriteTable& table() { return own().table; }
   /// Of that file alone, with the member's over the job's, whose writes have negative numbers.
   files::WriteTable whole_table(const std::string& path);
-  bool has_written(const files::Location& location, std::int64_t earlier_events) {
-    return own().table.last_write_to(location) > earlier_events;
-  }
 
   std::string unread_input;  // As in Failed.
 
@@ -49,13 +47,15 @@ class MemberFiles {
   const Own& own();
   files::WriteTable new_table() const;
   FileToRead read_back(const files::WriteTable::Meant& meant, const files::WriteTable& whole);
+  void make_copy(const Wrote& write, const std::string& path, const files::WriteTable& whole);
 
   Worker& worker_;
   std::vector<Event>& events_;  // Of the member that is running.
   Ask ask_;
   std::int64_t member_ = 0;
   std::optional<Own> own_;
-  std::optional<files::PrivateFolder> folder_;
+  /// By the write. The members of an inner `each` may be reading several at once.
+  std::map<std::int64_t, files::PrivateFolder> copies_;
 };
 
 // The other side, for rank 0 of the job or member whose `each` it is.
