@@ -4,6 +4,7 @@
 
 **Cause.** Unknown. It may have been a hang or a starved guest. Finding 50 was fixed in between, but nothing shows that it was the cause.
 
-**No fix and no test.** It has never been reproduced, and no new attempt was made for this entry.
+**No fix and no test.** A new attempt points to a starved guest. At a load of 150, a job that takes about a minute took 10, twice, and ended rightly; over half of that passed before its workers had started.
+At twice that load, 20 minutes need no hang. Nor did any come in 1,000 additions to one file, over 70 minutes of such guests.
 
 **Found by** [the check of the promises](../checking-the-promises.md).

@@ -152,7 +152,8 @@ std::vector<SavedVariable> saved_variables(Worker& worker, const plan::Epilogues
     for (const plan::Named& named : epilogue.variables | std::views::reverse) {
       std::vector<std::int64_t> shape;
       unfold(named.type, shape);
-      if (seen.insert(named.name).second && fits_a_file(named.type) &&
+      const bool is_the_compilers = named.name.find(' ') != std::string::npos;
+      if (!is_the_compilers && seen.insert(named.name).second && fits_a_file(named.type) &&
           std::ssize(shape) <= kernel::kMaxRank)
         variables.push_back(activation.look_up(named, spoilt));
     }

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/files/audience.h"
+#include "base/files/fingerprint.h"
 
 namespace tessel::launch {
 
@@ -32,6 +33,10 @@ bool AppendedFile::append(std::string_view text) {
     const auto count =
         TEMP_FAILURE_RETRY(::write(file_.get(), unwritten_.data(), unwritten_.size()));
     if (count <= 0) return false;
+    // A full file server drops the bytes later, and only a sync says so.
+    if (!files::is_on_own_disk(file_) && ::fdatasync(file_.get()) < 0 &&
+        (errno == ENOSPC || errno == EDQUOT))
+      return false;
     unwritten_.erase(0, count);
   }
   return true;

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/files/file_server.h"
 #include "base/own_folder.h"
 
 namespace tessel::node {
@@ -12,6 +13,7 @@ using JobFolder = std::shared_ptr<const OwnFolder>;
 
 /// Throws a UserError if there is no such directory, or if it is not this user's.
 inline JobFolder open_job_folder(const std::string& path) {
+  files::look_afresh(path);
   std::optional<OwnFolder> folder = OwnFolder::find(path);
   if (!folder) throw UserError("there is no " + path + ": is that one of your jobs' directories?");
   return std::make_shared<const OwnFolder>(std::move(*folder));

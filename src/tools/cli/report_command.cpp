@@ -1,5 +1,6 @@
 // `tessel report`. A job that has not finished is shown by the arrays of its last checkpoint.
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <cstdlib>
 
@@ -52,6 +53,8 @@ ExitStatus write_report(const ReportOptions& options) {
       full_path(options.page.empty() ? options.directory + "/report.html" : options.page);
   const std::string page = report::page_of(options.directory, saved_arrays(options.directory));
   files::Temporary file(path);
+  // In the job's directory it is as private as the files that it shows.
+  if (options.page.empty()) ::fchmod(file.file().get(), S_IRUSR | S_IWUSR);
   file.file().write(page);
   file.publish();
   fmt::print("{}\n", path);
