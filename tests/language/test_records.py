@@ -73,6 +73,10 @@ MEANINGS = {
         "let (p, q) = (Pad(0, 0) + twice((ramp, 1)), m + swap((0, ramp)))\nprint p.b, q.vp",
         "[2 2 2] [2 4]",
     ),
+    "helper_without_the_index": (
+        "fn first<R>(x: [R] f64) = x[0]\n" + generic("fn rise(k: int) = x[k] - first(x); [i in R] y = rise(i)"),
+        "[ 0 100]",
+    ),
     "shape_in_a_closure": (generic("fn next(k: int) = x[(k + 1) % shape(x)]; [i in R] y = next(i)"), "[200 100]"),
     "sum_up_to_a_captured_index": (
         "fn call(f: fn) = f()\n" + generic("[i in R] y = call(fn() = sum[j in R where j <= i](x[j]))"),
@@ -205,3 +209,30 @@ print "{m.slowness[0]:.2f} {m.origins[0]:.2f}"
 @pytest.mark.parametrize("right_side", ["(d, 0)", "(d, (0, 0))", "(16, 0)", "(16, 0 * m)"])
 def test_a_number_fills_a_part_that_is_a_record(tessel, right_side):
     assert printed(tessel, STACKED.replace("RIGHT_SIDE", right_side), "--interpret") == "2.00 6.00"
+
+
+SIDES = """region Sides = [0..3]
+record Models { vp: [0..3, Sides] f64, statics: [0..4, Sides] f64 }
+fn totals<R, S>(x: [R, S] f64) -> [R, S] f64 {
+  fn of_side(p: (int, int)) = sum[j in R](x[j, p.1])
+  var y: [R, S] f64
+  STATEMENT
+  return y
+}
+print totals(Models(1, 10)).vp[0, 0]
+"""
+
+
+@pytest.mark.parametrize(
+    ("statement", "total"),
+    [
+        ("[(c, s) in [R, S]] y = sum[j in R](x[j, s])", "43"),
+        ("[c in R, s in 0..size(x, 1)] y = sum[j in R](x[j, s])", "43"),
+        ("[p in region_of(x)] y = sum[j in R](x[j, p.1])", "43"),
+        ("[p in grow([R, S], 0)] y = of_side(p)", "43"),
+        ("[(c, s) in [R, S]] y = sum[j in R where j >= c](x[j, s])", "3"),
+        ("[c in 0..size(x, 0), s in axis(x, 1)] y = sum[j in R where j >= c](x[j, s])", "3"),
+    ],
+)
+def test_an_index_that_the_fields_share_belongs_to_none(tessel, statement, total):
+    assert printed(tessel, SIDES.replace("STATEMENT", statement), "--interpret") == total

@@ -203,8 +203,8 @@ struct Routine {
 
 /// What typing has decided of one part of a formula. See formulas.h.
 struct PartType {
-  enum class Takes { nothing, region, elements };  // Of one field.
-  enum class Reading {                             // Of a tuple.
+  enum class Takes { nothing, shared_dimension, region, elements };  // Of one field.
+  enum class Reading {                                               // Of a tuple.
     value,
     own_item,  // It is shared out, and a field may be unable to read the others' items.
     group,
@@ -251,6 +251,7 @@ struct FormulaType {
   bool has_joined_regions = false;          // A tuple over regions declared apart became one array.
   std::optional<Span> nested_tuple;         // A tuple of groups that could also be one of elements.
 
+  std::set<DimensionName> names;         // Of all the dimensions of its groups.
   std::set<DimensionName> shared_names;  // Such as that of S, for a generic `[R, S]`.
 };
 

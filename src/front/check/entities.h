@@ -103,17 +103,18 @@ struct Group {
 struct Field {
   Shape shape;
   std::size_t number = 0;
-  std::optional<int> low_rank;           // Its rank, if another field has a higher one.
-  bool is_for_one_array = false;         // As in FormulaType,
-  std::set<DimensionName> shared_names;  // and so are these.
+  std::optional<int> low_rank;                  // Its rank, if another field has a higher one.
+  bool is_for_one_array = false;                // As in FormulaType,
+  std::set<DimensionName> names, shared_names;  // and so are these.
 };
 
 /// Says that a value or a call depends on an index of one field. See field_indices.h.
 struct Tie {
   Field field;
-  bool is_certain = true;           // Otherwise it has only an element of that field, or a `var`.
-  std::vector<VariableId> indices;  // Of a call: all such indices that are in force there.
-  bool is_inherited = false;        // The call has no index, but stands in a function that has.
+  bool is_certain = true;            // Otherwise it has only an element of that field, or a `var`.
+  std::vector<VariableId> indices;   // Of a call: all such indices that are in force there.
+  bool is_inherited = false;         // The call has no index, but stands in a function that has.
+  std::set<std::size_t> free_parts;  // Of a tuple: those that do not depend on the index.
 };
 
 /// A name whose declaration had a mistake. Statements that use it are dropped in silence.

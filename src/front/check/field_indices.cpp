@@ -50,6 +50,40 @@ std::vector<VariableId> indices_in_force(const Context& context) {
   return indices;
 }
 
+/// Whether all the fields have this dimension of `region`, as they have S in `[R, S]`.
+bool is_shared(const Context& context, const Field& field, const Syntax& region,
+               DimensionName name) {
+  if (name == 0 || field.names.contains(name)) return field.shared_names.contains(name);
+  const Symbol* symbol = find_symbol(context, name_of(region), NameKind::anything);
+  if (const auto* plain = symbol ? std::get_if<Region>(&symbol->entity) : nullptr)
+    return std::ranges::count(plain->names, name) > 0;
+  return std::ranges::any_of(
+      region.operands, [&](const Syntax& part) { return is_shared(context, field, part, name); });
+}
+
+/// Stops at the first tie that is certain.
+void find_tie(const Context& context, const Expr& value, std::span<const VariableId> in_force,
+              TiePointer& best) {
+  if (best && best->is_certain) return;
+  const Expr& whole = value.op == Op::field ? value.operands[0] : value;
+  if (whole.op != Op::variable)
+    return for_each_child(value,
+                          [&](const Expr& part) { find_tie(context, part, in_force, best); });
+  const VariableFacts& facts = context.variables[VariableId(whole.id)];
+  const bool counts = facts.origin == Origin::index
+                          ? std::ranges::count(in_force, VariableId(whole.id)) > 0
+                          : context.names.tie != nullptr;
+  if (facts.tie && counts && !(value.op == Op::field && facts.tie->free_parts.contains(value.id)))
+    best = facts.tie;
+}
+
+std::set<std::size_t> free_parts_of(const Context& context, const Expr& value) {
+  std::set<std::size_t> parts;
+  for (std::size_t i = 0; value.type.kind == Type::Kind::tuple && i < value.type.fields.size(); ++i)
+    if (!tie_of(context, field_of(value, i))) parts.insert(i);
+  return parts;
+}
+
 /// What a call or a reduction is given, directly or by the captures of functions.
 struct Given {
   void add(const Entity& entity) {
@@ -103,7 +137,7 @@ void tie_to_region(Context& context, VariableId variable, const Syntax& region,
                    DimensionName name) {
   TiePointer tie;
   if (const std::optional<Field> field = field_of(context, region)) {
-    if (field->is_for_one_array && !field->shared_names.contains(name))
+    if (field->is_for_one_array && !is_shared(context, *field, region, name))
       tie = std::make_shared<const Tie>(Tie{*field});
   } else if (context.names.tie && names_several_regions(context, region)) {
     tie = context.names.tie;
@@ -128,17 +162,8 @@ bool has_field_index(const Context& context) {
 }
 
 TiePointer tie_of(const Context& context, const Expr& value) {
-  const std::vector<VariableId> in_force = indices_in_force(context);
   TiePointer best;
-  find_expr(value, [&](const Expr& part) {
-    if (part.op != Op::variable) return false;
-    const VariableFacts& facts = context.variables[VariableId(part.id)];
-    const bool counts = facts.origin == Origin::index
-                            ? std::ranges::count(in_force, VariableId(part.id)) > 0
-                            : context.names.tie != nullptr;
-    if (facts.tie && counts) best = facts.tie;
-    return best && best->is_certain;
-  });
+  find_tie(context, value, indices_in_force(context), best);
   return best;
 }
 
@@ -146,7 +171,9 @@ TiePointer tie_of_new(const Context& context, Origin origin, const Expr* value) 
   const TiePointer& own = context.names.tie;
   if (!own || origin == Origin::index) return nullptr;
   if (const TiePointer tie = value ? tie_of(context, *value) : nullptr)
-    return own->is_certain ? tie : own;
+    return std::make_shared<const Tie>(Tie{.field = tie->field,
+                                           .is_certain = own->is_certain && tie->is_certain,
+                                           .free_parts = free_parts_of(context, *value)});
   // Anything may be assigned to it later.
   return origin == Origin::variable ? std::make_shared<const Tie>(Tie{own->field, false}) : nullptr;
 }
@@ -213,7 +240,9 @@ std::string key_of_ties(const Context& context, const TiePointer& tie,
                                 tie->is_certain, tie->is_inherited);
   for (const Expr& value : values) {
     const TiePointer own = tie_of(context, value);
-    key += own ? fmt::format("{} {:d};", own->field.number, own->is_certain) : ";";
+    key += own ? fmt::format("{} {:d} {};", own->field.number, own->is_certain,
+                             fmt::join(free_parts_of(context, value), ","))
+               : ";";
   }
   return key;
 }

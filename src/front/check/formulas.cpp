@@ -20,7 +20,10 @@ std::vector<DimensionName> dimension_names(const Context& context, const ArrayEx
   return region_in(context, field).value_or(Region{}).names;
 }
 
-void note_shared_names(const Context& context, const Group& group, FormulaType& type) {
+void note_names(const Context& context, const Group& group, FormulaType& type) {
+  for (const ArrayExpr& field : *group.fields)
+    for (const DimensionName name : dimension_names(context, field)) type.names.insert(name);
+  if (!group.shape.is_generic) return;
   const std::vector<DimensionName> last = dimension_names(context, group.fields->back());
   for (const DimensionName name : dimension_names(context, group.fields->front()))
     if (std::ranges::count(last, name) > 0) type.shared_names.insert(name);
@@ -45,8 +48,11 @@ bool uses_outer_index(const Context& context, const ArrayExpr& made) {
 
 Field nth_field(const FormulaType& type, std::size_t number) {
   const bool is_low = !type.ranks.empty() && type.ranks[number] < std::ranges::max(type.ranks);
-  return {type.shape.value_or(Shape{}), number,
-          is_low ? std::optional(type.ranks[number]) : std::nullopt, type.is_for_one_array(),
+  return {type.shape.value_or(Shape{}),
+          number,
+          is_low ? std::optional(type.ranks[number]) : std::nullopt,
+          type.is_for_one_array(),
+          type.names,
           type.shared_names};
 }
 
@@ -96,7 +102,7 @@ void add_group(Context& context, const Group& group, Takes takes, Span span) {
   shape.is_generic = earlier.is_generic || group.shape.is_generic;
   shape.has_made_tuples = earlier.has_made_tuples || group.shape.has_made_tuples;
   if (shape.may_be_one_array) context.tuple_in_doubt = std::make_shared<Group>(group);
-  if (group.shape.is_generic) note_shared_names(context, group, *type);
+  note_names(context, group, *type);
 }
 
 Entity take_field(Context& context, const Group& group, Takes takes, Span span) {
@@ -177,6 +183,13 @@ void take_only_regions(Context& context, const Syntax& written) {
       part && part->takes == Takes::elements)
     context.names.typing->parts[&written].takes = Takes::region;
   for (const Syntax& part : written.operands) take_only_regions(context, part);
+}
+
+void take_only_dimension(Context& context, const Syntax& written, DimensionName name) {
+  FormulaType* type = context.names.typing;
+  const Syntax* taker = find_taker(context, written, Takes::region);
+  if (taker && type && type->shared_names.contains(name) && !takes_elements(context, written))
+    type->parts[taker].takes = Takes::shared_dimension;
 }
 
 std::optional<Field> field_of(const Context& context, const Syntax& written) {

@@ -305,16 +305,22 @@ bool is_reduction_use(const Context& context, const Syntax& call) {
 Expr check_fold(Context& context, const Syntax& call) {
   const Syntax* bracket = take_apart(call).bracket;
   std::optional<Expr> result;
-  const bool is_of_one_field = field_of(context, call) || names_field_index(context, call);
-  const bool tries_all = !is_of_one_field && (!bracket || names_several_regions(context, *bracket));
-  if (tries_all)
+  const auto fold_all = [&] {
+    return fold_all_fields(context, call,
+                           bracket ? FormulaType::Kind::regions : FormulaType::Kind::reduction);
+  };
+  const bool may_join = !bracket || names_several_regions(context, *bracket);
+  // An index of one field may not even suit the others.
+  const bool is_of_one_field =
+      field_of(context, call) ||
+      (may_join && names_field_index(context, call) && !would_pass(context, fold_all));
+  if (may_join && !is_of_one_field)
     keep_if(context, [&] {
-      result = fold_all_fields(context, call,
-                               bracket ? FormulaType::Kind::regions : FormulaType::Kind::reduction);
+      result = fold_all();
       return result.has_value();
     });
   if (result) return std::move(*result);
-  const bool uses_index = (is_of_one_field || tries_all) && context.names.tied != Names::Tied::none;
+  const bool uses_index = may_join && context.names.tied != Names::Tied::none;
   const Temporarily tied(context.names.tied,
                          uses_index ? Names::Tied::all_groups : context.names.tied);
   return result_of(context, check_as_fold(context, call, Joining::nothing), call.span);

@@ -38,21 +38,23 @@ Entity region_of_array(const BuiltinCall& call) {
 }
 
 /// The dimension that the second argument names.
-int chosen_dimension(const BuiltinCall& call, const Expr& box) {
+int chosen_dimension(const BuiltinCall& call, const Region& region) {
+  const Expr& box = region.box;
   const auto dimension = integer_literal(check_integer(call.context, call.arguments[1]));
   if (!dimension || *dimension < 0 || *dimension >= rank_of(box))
     throw Mistake("out-of-range", call.arguments[1].span,
                   "the dimension must be written as a number from 0 to {}", rank_of(box) - 1);
+  take_only_dimension(call.context, call.arguments[0], region.name(*dimension));
   return *dimension;
 }
 
-Expr chosen_axis(const BuiltinCall& call, const Expr& box) {
-  return axis(box, chosen_dimension(call, box));
+Expr chosen_axis(const BuiltinCall& call, const Region& region) {
+  return axis(region.box, chosen_dimension(call, region));
 }
 
 Entity one_axis(const BuiltinCall& call) {
   const Region region = region_argument(call, 0);
-  const int dimension = chosen_dimension(call, region.box);
+  const int dimension = chosen_dimension(call, region);
   return Region::whole(axis(region.box, dimension), {region.name(dimension)});
 }
 
@@ -63,8 +65,9 @@ Expr measure(Builtin function, const Expr& range) {
 /// Of one dimension, or a tuple for all.
 BuiltinRule measuring(Builtin function) {
   return {1, 2, [=](const BuiltinCall& call) {
-            const Expr box = box_argument(call, 0);
-            if (call.arguments.size() == 2) return measure(function, chosen_axis(call, box));
+            const Region region = region_argument(call, 0);
+            const Expr& box = region.box;
+            if (call.arguments.size() == 2) return measure(function, chosen_axis(call, region));
             std::vector<Expr> all;
             for (int d = 0; d < rank_of(box); ++d) all.push_back(measure(function, axis(box, d)));
             return one_or_tuple(std::move(all));
@@ -128,8 +131,9 @@ Entity size(const BuiltinCall& call) {
     return count_of_strings(call.context, *value);
   if (value && value->type.kind == Type::Kind::small && call.arguments.size() == 1)
     return integer(value->type.length);
-  const Expr box = region_from(call.context, std::move(entity), call.arguments[0].span).box;
-  if (call.arguments.size() == 2) return volume(chosen_axis(call, box));
+  const Region region = region_from(call.context, std::move(entity), call.arguments[0].span);
+  const Expr& box = region.box;
+  if (call.arguments.size() == 2) return volume(chosen_axis(call, region));
   return countable(call.context, box, volume(box), call.span);
 }
 
