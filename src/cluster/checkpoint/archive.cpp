@@ -1,6 +1,7 @@
 #include "cluster/checkpoint/archive.h"
 
 #include <fmt/format.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <cinttypes>
@@ -24,6 +25,16 @@ constexpr char kNoRoom[] = "did-not-fit";
   open_to_write(folder.path(kNoRoom));
   remove_copies();
   throw WorldError("cannot write " + folder.path() + ": No space left on device, or in the quota");
+}
+
+/// If the other tiles are as large as these.
+bool has_room_for_all(const OwnFolder& folder, const Manifest& manifest, int tiles) {
+  double bytes = 0;
+  for (const Part& part : manifest.parts) bytes += part.is_optional() ? 0 : double(part.bytes);
+  struct statvfs disk {};
+  return ::statvfs(folder.path().c_str(), &disk) == 0 &&
+         double(disk.f_bavail) * double(disk.f_frsize) >
+             bytes * tiles / (manifest.tiles.end - manifest.tiles.begin);
 }
 
 void write_compactly(CopyReader& from, Manifest manifest, const FileDescriptor& to,
@@ -101,6 +112,7 @@ void Archive::add(const CheckpointId& checkpoint, const std::filesystem::path& f
 
   const OwnFolder folder = make_folder(directory_of(checkpoint));
   const std::string name = file.filename(), draft = name + "." + unique_suffix();
+  if (folder.has(kNoRoom) && has_room_for_all(folder, *manifest, tiles_)) folder.remove(kNoRoom);
   try {
     errno = 0;
     const FileDescriptor to = open_to_write(folder.path(draft));
