@@ -61,7 +61,14 @@ void StatementLowering::lower_scalar_loop(const tree::Stmt& stmt, const tree::Lo
   const auto is_less = [](const Expr& low, const Expr& high) {
     return apply(Op::less, Type::boolean(), {low, high});
   };
-  const Expr left = variable(integer(0)), goes_on = variable(boolean(false));
+  const auto local = [&] { return builder_.read(builder_.new_local("", Type::integer())); };
+  const auto stop_if = [&](Expr condition, tree::Block first = {}) {
+    first.push_back(at(tree::Break{}));
+    return at(tree::If{std::move(condition), std::move(first), {}});
+  };
+  // The kernel counts in locals, which can stay in registers.
+  const Expr made = variable(integer(0)), goes_on = variable(boolean(false));
+  const Expr trip = local(), left = local(), next = add(trip, integer(1));
 
   tree::Stmt strip = stmt;
   rename(strip);
@@ -70,33 +77,37 @@ void StatementLowering::lower_scalar_loop(const tree::Stmt& stmt, const tree::Lo
       loop->body.insert(loop->body.begin(), at(tree::Assign{left, add(left, integer(-1))}));
   });
   auto& loop = std::get<tree::Loop>(strip.node);
-  tree::Block head{at(tree::If{is_less(left, integer(1)),
-                               {at(tree::Assign{goes_on, boolean(true)}), at(tree::Break{})},
-                               {}})};
-  Expr more = boolean(true);
-  if (const auto counter = std::exchange(loop.counter, std::nullopt)) {
-    const Expr trips = variable(integer(0)), next = add(trips, integer(1));
+  tree::Block head{stop_if(is_less(left, integer(1)), {at(tree::Assign{made, trip}),
+                                                       at(tree::Assign{goes_on, boolean(true)})})};
+  if (loop.counter) {
     const Expr count = builtin(Builtin::range_count, Type::integer(), {range});
     const Expr position =
-        counter->downward ? apply(Op::subtract, Type::integer(), {count, next}) : trips;
-    head.push_back(at(tree::Declare{
-        counter->variable, builtin(Builtin::range_index, Type::integer(), {range, position})}));
-    head.push_back(at(tree::Assign{trips, next}));
-    more = is_less(trips, count);
+        loop.counter->downward ? apply(Op::subtract, Type::integer(), {count, next}) : trip;
+    head.push_back(stop_if(negation(is_less(trip, count))));
+    head.push_back(
+        at(tree::Declare{loop.counter->variable,
+                         builtin(Builtin::range_index, Type::integer(), {range, position})}));
+    head.push_back(at(tree::Assign{trip, next}));
+    loop.counter = {VariableId(local().id), range};
   }
-  if (const auto condition = std::exchange(loop.condition, more))
-    head.push_back(at(tree::If{negation(*condition), {at(tree::Break{})}, {}}));
+  if (const auto condition = std::exchange(loop.condition, boolean(true)))
+    head.push_back(stop_if(negation(*condition)));
   loop.body.insert(loop.body.begin(), head.begin(), head.end());
+  const tree::Block code{
+      at(tree::Declare{VariableId(trip.id), made}),
+      at(tree::Declare{VariableId(left.id), integer(trips_of_a_strip(builder_.program, {strip}))}),
+      strip};
 
   const Label after = builder_.new_label();
   scope(after, [&] {
     Block body = builder_.collect([&] {
-      builder_.assign(VariableId(left.id), integer(trips_of_a_strip(builder_.program, {strip})));
       builder_.assign(VariableId(goes_on.id), boolean(false));
-      builder_.emit(Scalar{strip});
+      builder_.emit(Scalar{at(tree::If{boolean(true), code, {}})});
       exit_unless(goes_on, after);
     });
+    // To `tessel explain`, one strip makes all the trips.
     builder_.emit(Repeat{.body = std::move(body),
+                         .range = apply(Op::range, Type::region(1), {integer(0), integer(1)}),
                          .offer = offer_of_a_save(),
                          .may_be_long = runs_once || (known && known->count >= kManyTrips)});
   });
