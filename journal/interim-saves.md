@@ -17,7 +17,8 @@ Only the last of these was built. The others were dropped on reading the code, s
 - **Workers decide.** They all come to the same point, so they stage a snapshot there unasked, and it replaces the save that the coordinator had named. We had planned a request to the coordinator, and a round to hold the workers. Neither was needed.
 - **The period** is the coordinator's. If a hastened save has waited an eighth of a period, or a second in a stop, it says that the save is overdue, and rank 0 tells the other workers.
 - **No format changed.** A point is stored in the word that held the iteration. An interim one sets the top bit. Only the pieces of a running `each` differ, and only the build that wrote those reads them.
-- **The bound on members** is 50 finished ones, and one more for each team. Running members may all end in the same instant, and only leaving workers idle could prevent that.
+- **The bound on members** is [50 that are running or unsaved](bugs/more_than_fifty_finished_members_in_all.md), or one for each process.
+- **Outside an `each`, the count is of offers,** taken or not. So every replay numbers a point alike, and [a change can be placed there](bugs/some_loops_offer_no_save.md).
 - **A client remembers the interim saves that it has announced,** once a period and at a stop. At first it remembered only iterations, and [that was a bug](bugs/old_disks_undo_saves_within_an_iteration.md). A stop gives no ceiling if the archive has only such an earlier save.
 
 [The README of `members`](../src/runtime/members/README.md#saves) has the rules for members.
@@ -30,6 +31,7 @@ Only the last of these was built. The others were dropped on reading the code, s
 ## Checked
 - 204 random programs with members (long, in teams, nested, very many, and in rounds) each lost a worker or a machine, on 2 to 4 processes. An `extern` noted every trip. A member repeated at most 50 trips,
   and at most 48 members finished twice, besides one for each process. Files, lines and the count of iterations were those of an undisturbed run.
+- With the stricter bound, the promise check ran `aimed.py members` and `teams` on 100 seeds each: 946 faults and 790 recoveries. By the programs' own trace, a member lost at most 50 trips, and an epoch at most 50 finished members.
 - 8,000 simulated schedules with interim saves broke no promise.
 
 ## Cost
@@ -45,3 +47,15 @@ Four processes on two simulated machines, on four cores of a host with a load of
 
 The first three make as many announced saves as before. The main job's medians differ by less than its noise, and its best runs agree (1.29 and 1.28 s).
 A member's `iterate` now costs what a job's does. Tiny members get through about 25 for each save, so on a slower disk that row would be worse in proportion.
+
+The stricter bound was measured in the same way. The host was crowded, with a load of 110 to 135, so only large differences mean anything.
+
+| Job | Runs | 0.2.0 | Now |
+|---|--:|---|---|
+| `waveform_inversion.tsl`, 260 x 120, 8 shots of 800 steps | 6 | 8.3 (7.4-9.1) | 8.4 (8.0-9.9) |
+| `travel_times.tsl`, 64 sources, 64² | 6 | 6.5 (5.4-7.3) | 6.4 (4.3-7.1) |
+| 8 members, each with an `iterate` of 1,000 steps on 500² | 3 | 0.85 | 1.6 |
+| 40 members, each with 40 inner ones that sleep for 2 ms | 3 | 0.96 | 1.5 |
+| 1,280 members that sleep for 0.1 s, on 64 processes | 3 | 2.2 | 2.9 |
+| 100,000 members that add to a number | 3 | 0.19 | 29 |
+| A plain loop of 3,000 stencil steps on 200², in an `iterate` of 10 | 3 | 1.8 | 1.6 |

@@ -56,6 +56,8 @@ The noise is greater than a tenth, so these show only that the factor of 2 to 3 
 | The new counters changed the bytes of a checkpoint's `Control`, by which a later build exports | Make the kept job of format 1 anew | They are a piece of their own, which an export does not read |
 
 ## Left open
+Saves by the clock [now cover most of these](bugs/some_loops_offer_no_save.md).
+
 - A slow extern function, or a loop of many thousand trips for each index, is taken for far less work than it is.
 - Work may also be overrated, by nested loops for each index that end early. Saves then come sooner than they need.
 - A trip is not split before its last use of a tunable. And once it is split, lowering its loop's limit cannot undo it.

@@ -4,10 +4,12 @@
 
 **Cause.** We had expected starved nodes, whose lateness the detector ignores. But that run's events show the machine given up as dead, 10 s into the epoch. With retries a second apart, seven losses in a row are enough. It came back as a spare, and spares are never named.
 
-**Fix.** A working machine that falls silent while there is evidence against its network is named as it is dropped.
+**Fix.** A working machine that falls silent while there is evidence against its network is named as it is dropped. So is one whose link fails a probe.
 
-**Cost.** A machine that is late for one second by chance, and then loses power, is named too. **The fix is partial:** one that falls silent in the first 4 s of its losses has shown no evidence yet. We reckon that to be a third of these misses.
+That first fix missed a machine that fell silent at once. Its readings came only in answer to heartbeats, and those were what it lost. A node that hears none for a second now sends its health unasked. That does not count as an answer, so a one-way cut is noticed as soon as before.
 
-**Test.** `Silenced.AMachineIsNamedOnlyIfItsNetworkWasAlreadySlow` in `tests/unit/simulator/silenced_test.cpp`. The flaky test is unchanged. It passed 200 runs of 200 after the fix, which says little: before it, 1 run in 508 failed.
+**Cost.** A machine that is late for one second by chance, and then loses power, is named too.
+
+**Test.** `tests/unit/simulator/silenced_test.cpp`. The flaky test is unchanged. It passed 200 runs of 200 after each fix, the second time six at once beside another campaign, on four cores of a host with a load of 60 or more. That says little: before it, 1 run in 508 failed.
 
 **Found by** CI.

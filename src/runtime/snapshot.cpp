@@ -27,6 +27,8 @@ enum Key : std::uint64_t {
 };
 /// The pages of the list of writes, beyond any array's keys.
 constexpr std::uint64_t kFirstPageKey = std::uint64_t{1} << 62;
+/// The full pages of the list of inputs have the keys up to twice this.
+constexpr std::uint64_t kFirstPageOfInputs = std::uint64_t{1} << 60;
 
 std::uint64_t first_key_of(const Instance& instance) {
   return (instance.serial + 1) * kKeysOfAnArray;
@@ -108,9 +110,6 @@ struct Control {
   files::Places places;
   TESSEL_FIELDS(progress, instances, names, stack, terms, places)
 };
-
-/// These grow as the job reads, and only rank 0 needs them.
-using SavedInputs = std::pair<job::Inputs, dense::WrittenFiles::Inputs>;
 
 job::Snapshot::Piece piece_of(Key key, std::uint64_t version, std::string bytes) {
   const std::size_t size = bytes.size();
@@ -216,12 +215,6 @@ std::string encode_control(Worker& worker, std::vector<SavedInstance> instances)
   control.terms = worker.job.terms;
   control.places = files::Places::of(worker.job);
   return encoding::encode(control);
-}
-
-std::string encode_inputs(const Worker& worker) {
-  encoding::Writer writer;
-  writer(worker.inputs.all(), worker.written.inputs());
-  return std::move(writer.bytes);
 }
 
 std::string encode_layouts(const dense::Registry& registry) {
@@ -434,6 +427,10 @@ Restored restore(Worker& worker, std::span<const job::SavedImage> images, Aim ai
   const job::SavedImage& first = *std::ranges::min_element(images, {}, &job::SavedImage::tile);
   auto [inputs, read] =
       first.tile == 0 ? decode<SavedInputs>(read_piece(first, kInputsKey)) : SavedInputs();
+  std::map<std::uint64_t, InputPage> pages;
+  for (const job::SavedImage::Piece& piece : first.pieces)
+    if (piece.key / kFirstPageOfInputs == 1) pages[piece.key] = decode<InputPage>(piece.read_all());
+  add_pages(pages, inputs, read);
   if (aim == Aim::resume) {
     start_files(worker, moved(inputs));
     restore_writes(worker, std::move(read), pages_of_writes(first), moved);
@@ -485,7 +482,15 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
     const dense::Registry& registry = worker.instances.registry();
     std::vector<job::Snapshot::Piece>& pieces = snapshot.images.front().pieces;
     pieces.push_back(piece_of(kControlKey, now, encode_control(worker, instances)));
-    pieces.push_back(piece_of(kInputsKey, now, encode_inputs(worker)));
+    pieces.push_back(piece_of(
+        kInputsKey, now,
+        encoding::encode(worker.input_pages.seal(worker.inputs, worker.written.inputs()))));
+    for (std::uint64_t key = kFirstPageOfInputs; const std::string& page : worker.input_pages.all())
+      pieces.push_back({.key = key++,
+                        .bytes = page.size(),
+                        .write_to = [bytes = std::as_bytes(std::span(page))](const ByteSink& sink) {
+                          sink(bytes);
+                        }});
     pieces.push_back(piece_of(kSplitsKey, now,
                               encoding::encode(Plain<Progress::Splits>{worker.progress.splits})));
     if (worker.progress.interim > 0)

@@ -14,6 +14,7 @@
 #include "runtime/caller_steps.h"
 #include "runtime/folder.h"
 #include "runtime/frame.h"
+#include "runtime/input_pages.h"
 #include "runtime/instances.h"
 #include "runtime/loaded_kernels.h"
 #include "runtime/members/loops.h"
@@ -131,6 +132,7 @@ struct Worker {
   Instances instances;
   std::vector<PendingCall> stack;
   dense::InputFiles inputs;
+  InputPages input_pages;
   dense::WrittenFiles written;
   members::Loops loops{*this};
 

@@ -58,8 +58,8 @@ void InputFiles::start(job::Inputs saved, Libraries libraries) {
   if (!host_.saves()) {
     if (team_.endpoint().placement().machines() > 1 || borrowers_.has_lender()) check_libraries();
     if (!host_.lists_inputs() || team_.rank() != 0) return;
-    inputs_ = host_.known_inputs();
-    std::erase_if(inputs_, [](const auto& entry) { return entry.second.kind != Kind::listing; });
+    for (const auto& [name, input] : host_.known_inputs())
+      if (input.kind == Kind::listing) add(input);
     for (const auto& [name, path] : libraries_)
       if (const std::uint64_t hash = files::hash_of(path))
         host_.read_input({.kind = Kind::library, .path = path, .called = name, .hash = hash});
@@ -79,8 +79,15 @@ void InputFiles::start(job::Inputs saved, Libraries libraries) {
     host_.read_inputs(known);
     return encoding::encode(known);
   });
-  inputs_ = encoding::decode<job::Inputs>(bytes).value();
+  const auto known = encoding::decode<job::Inputs>(bytes).value();
+  for (const auto& [name, input] : known) add(input);
   check_libraries();
+}
+
+bool InputFiles::add(const job::Input& input) {
+  const auto [entry, is_new] = inputs_.emplace(input.name(), input);
+  if (is_new) order_.push_back(&entry->second);
+  return is_new;
 }
 
 void InputFiles::check_libraries() {
@@ -125,7 +132,7 @@ void InputFiles::report() {
   if (stamps.sum == 0) return;
   open_->hash =
       stamps.common ? hash_as_one(*open_, open_path_) : hash_each_copy(*open_, open_path_);
-  inputs_.emplace(open_->name(), *open_);
+  add(*open_);
   together(team_, [&] {
     if (team_.rank() == 0) host_.read_input(*open_);
   });
@@ -135,8 +142,7 @@ void InputFiles::adopt(const job::Input& input) {
   if (const job::Input* earlier = job::contradiction(inputs_, input); earlier && host_.saves())
     throw files::Changed(*earlier);
   const bool is_reported = reported_early_.erase({input.name(), input.hash}) > 0;
-  if (inputs_.emplace(input.name(), input).second && team_.rank() == 0 && !is_reported)
-    host_.read_input(input);
+  if (add(input) && team_.rank() == 0 && !is_reported) host_.read_input(input);
 }
 
 void InputFiles::report_early(const job::Input& input) {
@@ -242,7 +248,7 @@ void InputFiles::compare(const job::Input& input, const std::string& path, const
   if (against == Against::submitter_too) compare_with_submitters(seen);
   if (!host_.saves()) return;
   if (const job::Input* earlier = job::contradiction(inputs_, seen)) throw files::Changed(*earlier);
-  if (inputs_.emplace(input.name(), seen).second && team_.rank() == 0) host_.read_input(seen);
+  if (add(seen) && team_.rank() == 0) host_.read_input(seen);
 }
 
 /// What all the machines see may be old, as when the last job's output went to the submitter. An

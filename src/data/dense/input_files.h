@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/files/fingerprint.h"
 #include "base/files/location.h"
@@ -58,6 +59,7 @@ class InputFiles {
   void report_early(const job::Input& input);
 
   const job::Inputs& all() const { return inputs_; }
+  const std::vector<const job::Input*>& in_order_of_reading() const { return order_; }
 
  private:
   struct Stamps;
@@ -74,6 +76,8 @@ class InputFiles {
   Stamps stamps_of(const std::function<std::string()>& path);
   job::Input identify(const files::Location& location, const std::string& path);
   files::Acquaintance acquaintance_with(const job::Input& input) const;
+  /// Returns whether it is new.
+  bool add(const job::Input& input);
   void check_libraries();
   void check(const job::Input& input, double bytes);
   void compare(const job::Input& input, const std::string& path, const Stamps& stamps,
@@ -90,6 +94,7 @@ class InputFiles {
   files::WritersWatch writers_;
   Libraries libraries_;
   job::Inputs inputs_;
+  std::vector<const job::Input*> order_;
   std::set<std::pair<std::string, std::uint64_t>> reported_early_;  // Names and hashes.
   std::map<std::string, Check> checks_;                             // By name.
   std::set<std::string> opened_;  // The paths that rank 0 has found to lead where they should.

@@ -6,7 +6,7 @@ namespace tessel::runtime::members {
 namespace {
 
 struct Record {
-  std::size_t array;
+  std::size_t array;  // The slices are numbered after the arrays.
   std::int64_t start, count;
 };
 
@@ -30,10 +30,12 @@ class TileChanges {
       : worker_(worker), terms_(terms), tile_(tile), rest_(bytes_of(changes)) {}
 
   /// Those of sparse arrays go to `updates`.
-  void apply(std::map<std::size_t, sparse::Updates>& updates) {
+  void apply(std::map<std::size_t, sparse::Updates>& updates, SliceTotals& totals) {
     while (!rest_.empty()) {
       const auto record = from_bytes<Record>(take(sizeof(Record)).data());
-      if (terms_.arrays.at(record.array).is_sparse())
+      if (record.array >= terms_.arrays.size())
+        add_to_slice(record.array - terms_.arrays.size(), totals);
+      else if (terms_.arrays[record.array].is_sparse())
         list(record, updates.at(record.array));
       else
         store(record);
@@ -44,6 +46,12 @@ class TileChanges {
 
  private:
   std::span<const std::byte> take(std::size_t bytes) { return take_from(rest_, bytes); }
+
+  void add_to_slice(std::size_t number, SliceTotals& totals) {
+    const Slice& slice = terms_.slices.at(number);
+    apply_totals(slice.combine, slice.type, totals.at(number).data(),
+                 take_total(rest_, terms_.identity_of(slice)).data());
+  }
 
   void store(const Record& record) {
     const Terms::Array& array = terms_.arrays[record.array];
@@ -80,7 +88,7 @@ class TileChanges {
 
 }  // namespace
 
-void add_total(std::string& totals, const std::byte* value, const Bytes& identity) {
+void add_total(std::string& totals, const std::byte* value, std::span<const std::byte> identity) {
   const auto end_of_words = [&](std::size_t at, bool are_changed) {
     while (at < identity.size()) {
       const std::size_t end = std::min(at + sizeof(Run), identity.size());
@@ -99,8 +107,8 @@ void add_total(std::string& totals, const std::byte* value, const Bytes& identit
   }
 }
 
-Bytes take_total(std::span<const std::byte>& totals, const Bytes& identity) {
-  Bytes value = identity;
+Bytes take_total(std::span<const std::byte>& totals, std::span<const std::byte> identity) {
+  Bytes value(identity.begin(), identity.end());
   for (std::size_t at = 0; at < value.size();) {
     const auto run = from_bytes<Run>(take_from(totals, sizeof(Run)).data());
     at += run.skipped_bytes;
@@ -109,6 +117,12 @@ Bytes take_total(std::span<const std::byte>& totals, const Bytes& identity) {
     at += run.bytes;
   }
   return value;
+}
+
+void add_slice(Parcels& parcels, const Terms& terms, std::size_t slice, const std::byte* total) {
+  std::string& changes = parcels[terms.slices[slice].tile].changes;
+  add_record(changes, {terms.arrays.size() + slice, 0, 0});
+  add_total(changes, total, terms.identity_of(terms.slices[slice]));
 }
 
 void add_dense_change(std::string& changes, std::size_t array, std::int64_t offset,
@@ -124,7 +138,8 @@ void add_sparse_change(std::string& changes, std::size_t array, std::int64_t tur
   changes += values;
 }
 
-void apply_changes(Worker& worker, const Terms& terms, const Contribution& contribution) {
+void apply_changes(Worker& worker, const Terms& terms, const Contribution& contribution,
+                   SliceTotals& totals) {
   std::map<std::size_t, sparse::Updates> updates;
   for (std::size_t i = 0; i < terms.arrays.size(); ++i) {
     const Terms::Array& array = terms.arrays[i];
@@ -136,7 +151,7 @@ void apply_changes(Worker& worker, const Terms& terms, const Contribution& contr
       worker.instances.for_writing(array.id).mark_partly_written();
   }
   for (const auto& [tile, parcel] : contribution.parcels)
-    TileChanges(worker, terms, TileId(tile), parcel.changes).apply(updates);
+    TileChanges(worker, terms, TileId(tile), parcel.changes).apply(updates, totals);
   if (contribution.report.entries == 0) return;
   for (auto& [i, stores] : updates)
     worker.instances.update_sparse(worker.instances[terms.arrays[i].id], std::move(stores));

@@ -15,11 +15,15 @@ void add_sparse_change(std::string& changes, std::size_t array, std::int64_t tur
 
 /// Appends a member's value of a total, without the words in which it is still `identity`. Each run
 /// is the count of bytes left out, the count of bytes that follow, and those bytes.
-void add_total(std::string& totals, const std::byte* value, const Bytes& identity);
+void add_total(std::string& totals, const std::byte* value, std::span<const std::byte> identity);
 /// Takes such a value from the front of `totals`, with every bit as it was.
-Bytes take_total(std::span<const std::byte>& totals, const Bytes& identity);
+Bytes take_total(std::span<const std::byte>& totals, std::span<const std::byte> identity);
 
 /// Every worker calls this for each batch, with its own tiles' parcels.
-void apply_changes(Worker& worker, const Terms& terms, const Contribution& contribution);
+void apply_changes(Worker& worker, const Terms& terms, const Contribution& contribution,
+                   SliceTotals& totals);
+
+/// Adds a member's total in one of the terms' slices.
+void add_slice(Parcels& parcels, const Terms& terms, std::size_t slice, const std::byte* total);
 
 }  // namespace tessel::runtime::members

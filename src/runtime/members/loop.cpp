@@ -27,7 +27,12 @@ Loop::Loop(Worker& worker, const plan::Members& step, Runner& runner, Lengths& l
       wave_(dense::divide_up(std::max(1, worker.team.tiles() / terms_->teams.tiles()), group_) *
             group_),
       position_(state.position),
-      waiting_(std::move(state.waiting)) {
+      waiting_(std::move(state.waiting)),
+      slice_totals_(std::move(state.slice_totals)) {
+  for (std::size_t i = 0; i < terms_->slices.size(); ++i)
+    if (const Slice& slice = terms_->slices[i];
+        worker.team.owner_of(slice.tile) == worker.team.rank())
+      slice_totals_.try_emplace(i, place_of(slice), place_of(slice) + size_of(slice.type));
   finished_ = position_.applied;
   for (const auto& [first, contribution] : waiting_) finished_ += contribution.report.batch.size();
   std::vector<Dealer::Deal> under_way;
@@ -164,14 +169,14 @@ void Loop::apply(Contribution contribution) {
         });
   }
   apply_to_values(contribution.report);
-  apply_changes(worker_, *terms_, contribution);
+  apply_changes(worker_, *terms_, contribution, slice_totals_);
 }
 
 void Loop::apply_to_values(const Report& report) {
   for (auto rest = bytes_of(report.totals); !rest.empty();) {
     for (std::size_t i = 0; i < step_.values.size(); ++i) {
       const auto& [slot, type, combine] = body_.boundary.values[i];
-      if (combine == Combine::none) continue;
+      if (combine == Combine::none || is_sliced(body_.boundary.values[i])) continue;
       const Bytes total = take_total(rest, terms_->values[i]);
       apply_totals(combine, type, worker_.frame.at(step_.values[i]), total.data());
     }
@@ -223,10 +228,26 @@ void Loop::write(Wrote wrote) {
   post_->set_writing(false);
 }
 
+std::byte* Loop::place_of(const Slice& slice) {
+  return worker_.frame.at(step_.values[slice.value]) + slice.offset;
+}
+
+void Loop::gather_slices() {
+  Bytes own;
+  for (const auto& [number, total] : slice_totals_)
+    own.insert(own.end(), total.begin(), total.end());
+  const Bytes all = collectives::concatenate(worker_.team, own);
+  for (const std::byte* next = all.data(); const Slice& slice : terms_->slices) {
+    std::copy_n(next, size_of(slice.type), place_of(slice));
+    next += size_of(slice.type);
+  }
+}
+
 void Loop::finish() {
   worker_.team.endpoint().progress();  // The runner's last messages may still be on this side.
   worker_.team.endpoint().flush();
   post_.reset();
+  if (!terms_->slices.empty()) gather_slices();
   for (const Terms::Array& array : terms_->arrays)
     if (array.use.changes() && !array.is_sparse())
       dense::replicate(worker_.team, worker_.instances.for_writing(array.id));

@@ -23,6 +23,7 @@ class Loop {
     Position position;
     std::map<std::int64_t, Contribution> waiting;  // By first member.
     std::vector<Paused> paused;                    // What this worker's tiles hold of them.
+    SliceTotals slice_totals;
   };
 
   /// Collective.
@@ -38,6 +39,8 @@ class Loop {
   /// How many more iterations a replay might have ended before it applied the same member.
   std::int64_t leeway() const { return groups_in(terms_->range.count) - position_.groups; }
 
+  const Terms& terms() const { return *terms_; }
+  const SliceTotals& slice_totals() const { return slice_totals_; }
   const Position& position() const { return position_; }
   const std::map<std::int64_t, Contribution>& waiting() const { return waiting_; }
   const std::map<std::int64_t, Paused>& paused() const { return post_->paused(); }
@@ -55,6 +58,8 @@ class Loop {
   void refuse_other_members_file(const Searched& searched, std::int64_t writes_before);
   std::int64_t writes() const;
   void write(Wrote wrote);
+  std::byte* place_of(const Slice& slice);
+  void gather_slices();
   void finish();
 
   Worker& worker_;
@@ -66,6 +71,7 @@ class Loop {
   std::map<std::int64_t, std::int64_t>
       reached_;  // By member: the iterations that it is known to have made.
   std::map<std::int64_t, Contribution> waiting_;
+  SliceTotals slice_totals_;
   std::int64_t finished_ = 0;   // The members that are applied or waiting, but for failed batches.
   bool is_save_asked_ = false;  // By a bulletin.
   bool is_answering_ = false;   // It has stopped for that save.

@@ -272,8 +272,15 @@ bool MemberJob::end_member() {
   const Worker& worker = engine_->worker;
   Report& report = contribution_.report;
   for (std::size_t i = 0; i < terms_->values.size(); ++i)
-    if (const auto& total = worker.plan.boundary.values[i]; total.combine != Combine::none)
+    if (const auto& total = worker.plan.boundary.values[i];
+        total.combine != Combine::none && !is_sliced(total))
       add_total(report.totals, engine_->worker.frame.at(total.slot), terms_->values[i]);
+  for (std::size_t i = 0; i < terms_->slices.size() && team_.rank() == 0; ++i) {
+    const Slice& slice = terms_->slices[i];
+    add_slice(
+        contribution_.parcels, *terms_, i,
+        engine_->worker.frame.at(worker.plan.boundary.values[slice.value].slot) + slice.offset);
+  }
   for (OuterArray& array : arrays_) array.end_member(contribution_, setting_.own_tile);
   const auto is_of_a_file = [](const Event& event) {
     return std::holds_alternative<Wrote>(event) || std::holds_alternative<Opened>(event);

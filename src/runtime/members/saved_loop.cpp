@@ -7,8 +7,9 @@ namespace tessel::runtime::members {
 namespace {
 
 /// A key is kFirstKey, plus kKinds times a member's number, plus its kind. A piece of a
-/// member's state has its serial in place of that number. No array's key gets so far.
-enum Kind : std::uint64_t { kPosition, kReport, kParcel, kPaused, kStatePiece, kKinds };
+/// member's state has its serial in place of that number, and a slice its own. No array's key gets
+/// so far.
+enum Kind : std::uint64_t { kPosition, kReport, kParcel, kPaused, kStatePiece, kSlice, kKinds };
 constexpr std::uint64_t kFirstKey = std::uint64_t{1} << 59;
 
 using Runs = std::vector<std::span<const std::byte>>;
@@ -107,6 +108,9 @@ void add_loop(job::Snapshot& snapshot, Worker& worker, const Loop& loop) {
       pieces_of(tile).push_back(piece_of(kParcel, first, run, std::move(runs)));
     }
   }
+  for (const auto& [number, total] : loop.slice_totals())
+    pieces_of(loop.terms().slices[number].tile)
+        .push_back(piece_of(kSlice, std::int64_t(number), worker.progress.moment, {total}));
   for (const auto& [member, paused] : loop.paused()) add_paused(snapshot.images.front(), paused);
 }
 
@@ -124,6 +128,8 @@ Loop::State restore_loop(Worker& worker, std::span<const job::SavedImage> images
         common.position = runs.at(0);
       else if (kind == kReport)
         common.reports.push_back(runs.at(0));
+      else if (kind == kSlice)
+        std::ranges::copy(bytes_of(runs.at(0)), std::back_inserter(state.slice_totals[member]));
       else if (kind == kParcel)
         state.waiting[member].parcels[image.tile] = {
             std::move(runs.at(0)),

@@ -72,6 +72,7 @@ Terms gather_terms(Worker& worker, const plan::Members& step, Teams teams, Copie
     terms.values.push_back(combine == Combine::none ? Bytes(value, value + size_of(type))
                                                     : identity_of(combine, type));
   }
+  terms.slices = slices_of(boundary, worker.team.tiles());
   for (const plan::OuterArray& outer : boundary.arrays)
     terms.arrays.push_back(gather(worker, outer, terms, copies));
   return terms;

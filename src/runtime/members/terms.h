@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "runtime/members/allowance.h"
+#include "runtime/members/slices.h"
 #include "runtime/members/teams.h"
 #include "runtime/members/values.h"
 
@@ -42,12 +43,16 @@ struct Terms {
 
   /// A box of positions that holds these members' rows. It is empty if the array has none of them.
   dense::Box rows_of(const Array& array, Batch batch) const;
+  std::span<const std::byte> identity_of(const Slice& slice) const {
+    return std::span(values[slice.value]).subspan(slice.offset, size_of(slice.type));
+  }
 
   kernel::Range range{};
   Teams teams;
   std::int64_t group = 1;  // In members; see README.md.
   Allowance allowance;
   std::vector<Bytes> values;  // As in plan::Boundary. A total's is its identity.
+  std::vector<Slice> slices;
   std::vector<Array> arrays;
 };
 
