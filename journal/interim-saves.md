@@ -18,7 +18,6 @@ Only the last of these was built. The others were dropped on reading the code, s
 - **The period** is the coordinator's. If a hastened save has waited an eighth of a period, or a second in a stop, it says that the save is overdue, and rank 0 tells the other workers.
 - **No format changed.** A point is stored in the word that held the iteration. An interim one sets the top bit. Only the pieces of a running `each` differ, and only the build that wrote those reads them.
 - **The bound on members** is [50 that are running or unsaved](bugs/more_than_fifty_finished_members_in_all.md), or one for each process.
-- **Outside an `each`, the count is of offers,** taken or not. So every replay numbers a point alike, and [a change can be placed there](bugs/some_loops_offer_no_save.md).
 - **A client remembers the interim saves that it has announced,** once a period and at a stop. At first it remembered only iterations, and [that was a bug](bugs/old_disks_undo_saves_within_an_iteration.md). A stop gives no ceiling if the archive has only such an earlier save.
 
 [The README of `members`](../src/runtime/members/README.md#saves) has the rules for members.

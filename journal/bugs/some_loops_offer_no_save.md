@@ -1,4 +1,4 @@
-# Some loops were not saved within `--save-period` (one case is open)
+# Some loops were not saved within `--save-period` (open with tunables)
 
 **Showed.** A loop of slow `extern` calls that touches no array was never saved, however long it took. The answer is right.
 
@@ -7,22 +7,20 @@
 | Loop | Fix |
 |---|---|
 | It touches no array, and so was one kernel | With an `extern`, each trip is a step. Otherwise it is cut into strips of 1,024 trips (`lower/scalar_loops.cpp`) |
-| Its work is underrated, or over 600 MB is live | Every offer is now taken by the clock when a save is overdue |
+| Its work is underrated | Its offer is taken by the clock when a save is overdue, [unless much is live](long_shot_now_needs_scratch_for_its_history.md) |
 | The library's, with a reduction under way around it | Nothing is scheduled past one that runs the user's code, such as a line search. We first tried that for all of them: it split the rounds of two test programs around a median's few passes |
-| It comes before its trip's last use of a tunable | It is saved by the clock; see below |
+| It comes before its trip's last use of a tunable | None; see below |
 | Each index makes its own trips | None. That is one statement, and cannot call an `extern` as a private loop |
 
-**Tunables.** Such a loop had no offer because a job that failed later in the trip could not be mended: the change waited for an end that never came. We weighed four cures, and built the last.
+**Tunables: a fix that we undid.** Such a loop has no offer because a job that failed later in the trip could not be mended: the change would wait for an end that never comes.
+We numbered the offers, so that every replay gave an interim point the same number, and placed a failed job's change at the saved point itself. That worked as designed, and a check showed the design wrong in three ways:
+[a state that had blown up was saved](lower_dt_cannot_mend_a_blown_up_trip.md), [a sound trip saw two values](mending_a_later_shot_spoils_a_finished_one.md), and [so did one after a plain stop](stop_and_change_gives_one_trip_two_values.md).
+We had foreseen the first and thought it the lesser harm, but missed the other two. The cure is to keep the trip's first save beside the later one. A copy has room for only one save and its successor, so that changes what is stored, and it was not built.
 
-- Keep the trip's first state too. That doubles memory, or changes the protocol.
-- End an iteration at every so many trips. No number suits both quick and slow calls.
-- Always make a change at the save. A trip would then often see two values, which the manual rules out.
-- Number the offers, so that every replay gives an interim point the same number. A change still waits for the trip's end, but after a failure it is placed at the saved point itself. The place is stored in the word that held its iteration, so no format changed.
-
-**Cost.** An inner loop has one more round for every 20 ms or 256 trips. A long trip with a large history now writes what changed of it once a period, and a member copies it if the machine has the memory.
-A mended trip goes on from the save inside it, so it keeps what the old value did until then. Of 599 programs, 2 have another plan.
+**Cost.** An inner loop has one more round for every 20 ms or 256 trips. A loop of one multiplication and one remainder takes a tenth longer; our first strips, which counted in the frame, took twice as long. Of 599 programs, 2 have another plan.
 
 **Open.**
+- A loop is not saved before its trip's last use of a tunable. To avoid that, read the tunable into a `let` at the trip's start.
 - In a program with tunables, a loop that ends no iteration is not saved after the last iteration. That save would replace the checkpoint from which a raised limit goes on. Only loops without arrays are affected, since the others count.
 - Inside another loop, a loop without arrays or externs loses its offer to a reduction that is under way, unless its range is written in numbers. It is nearly always short, and a round in every iteration would cost more.
 

@@ -412,9 +412,8 @@ class Explainer {
         [&](const Write& s) { tell("write " + name(s.array)); },
         [&](const Iteration& s) {
           if (s.marks == Iteration::Marks::outer_trip_start) return;
-          if (s.marks == Iteration::Marks::other_trip && s.precedes_the_end)
-            return tell(
-                "a long iteration is not saved here, since a change may go on from the last one");
+          if (s.marks == Iteration::Marks::other_trip && s.is_barred)
+            return tell("a long iteration is not saved here, since no tunable could change here");
           std::vector<std::string> live;
           for (ArrayId array : s.live) live.push_back(name(array));
           tell(fmt::format("{}a checkpoint here holds the scalars{}{}",

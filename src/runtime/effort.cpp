@@ -22,6 +22,17 @@ double count_stored(Worker& worker, Instance& array) {
   return array.sparse->waiting() ? 0 : double(array.sparse->nonzeros(worker.team));
 }
 
+double effort_worth_a_save_ns(Worker& worker, const plan::Iteration& step) {
+  const auto kEffortForAByteNs = threshold<double>(100, 0);  // Ten times what a slow disk takes.
+  double bytes = 0;
+  for (const plan::ArrayId id : step.changing) {
+    const SharedInstance& array = worker.instances.name(id);
+    if (array && !array->is_sparse() && !array->comes_from_outside())
+      bytes += count_indices(array->region) * double(array->format.element_bytes);
+  }
+  return kEffortForAByteNs * bytes / worker.team.tiles();
+}
+
 }  // namespace
 
 void add_effort(Worker& worker, const plan::Step& step) {
@@ -44,20 +55,17 @@ bool split_long_iteration(Worker& worker, const plan::Iteration& step) {
   if (double(progress.splits.effort_ns) <=
       1e9 * double(progress.splits.first_period_s) / kPartsOfAPeriod)
     return false;
-  const auto kEffortForAByteNs = threshold<double>(100, 0);  // Ten times what a slow disk takes.
-  double bytes = 0;
-  for (const plan::ArrayId id : step.changing) {
-    const SharedInstance& array = worker.instances.name(id);
-    if (array && !array->is_sparse() && !array->comes_from_outside())
-      bytes += count_indices(array->region) * double(array->format.element_bytes);
-  }
-  if (double(progress.splits.effort_ns) < kEffortForAByteNs * bytes / worker.team.tiles())
-    return false;
+  if (double(progress.splits.effort_ns) < effort_worth_a_save_ns(worker, step)) return false;
   progress.splits.last = ++progress.iterations;
   ++progress.splits.count;
   progress.splits.effort_ns = progress.interim = 0;
   move_spectra_back(worker, step);
   return true;
+}
+
+bool may_save_by_the_clock(Worker& worker, const plan::Iteration& step) {
+  return !worker.plan.externs.empty() || effort_worth_a_save_ns(worker, step) <=
+                                             1e9 * double(worker.progress.splits.first_period_s);
 }
 
 void move_spectra_back(Worker& worker, const plan::Iteration& step) {

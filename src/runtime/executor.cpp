@@ -28,7 +28,7 @@ Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instance
 void Executor::run(Meter& meter) try {
   Progress& progress = worker_.progress;
   job::Whereabouts* const whereabouts = worker_.host.whereabouts();
-  make_first_changes();
+  if (!progress.is_at_a_split() && progress.interim == 0) make_due_changes();
   const std::size_t end = worker_.plan.steps.size();
   while (progress.next.value < end && !(is_survey_ && progress.iterations > 0)) {
     const plan::StepId step = progress.next;
@@ -152,18 +152,16 @@ void Executor::execute(const plan::Return& result) {
 void Executor::execute(const plan::Iteration& iteration) {
   using enum plan::Iteration::Marks;
   Progress& progress = worker_.progress;
-  if (worker_.loops.is_at_interim()) {
-    ++progress.interim;
-    return save_interim(iteration);
-  }
+  if (worker_.loops.is_at_interim()) return save_interim(iteration);
   const bool may_split = iteration.may_split && takes_snapshots_;
   const bool is_left = iteration.is_last && worker_.frame.get<bool>(*iteration.is_last);
   const auto marks = is_left ? outer_trip_start : iteration.marks;
   if (!progress.pass(marks) && !(may_split && split_long_iteration(worker_, iteration))) {
     if (marks == outer_trip)
       make_due_changes();
-    else if (iteration.offers_save && takes_snapshots_)
-      take_offer(iteration);
+    else if (may_split && kept_[current_].overdue.is_save_overdue(worker_) &&
+             may_save_by_the_clock(worker_, iteration))
+      save_interim(iteration);
     return;
   }
   if (iteration.marks == outer_trip)
@@ -178,13 +176,8 @@ void Executor::execute(const plan::Iteration& iteration) {
   if (!progress.is_at_a_split()) make_due_changes();
 }
 
-void Executor::take_offer(const plan::Iteration& offer) {
-  if (!worker_.progress.pass_offer()) return;
-  if (kept_[current_].overdue.is_save_overdue(worker_)) save_interim(offer);
-  if (!offer.may_split) make_due_changes(Spot::inside_a_trip);
-}
-
 void Executor::save_interim(const plan::Iteration& iteration) {
+  ++worker_.progress.interim;
   move_spectra_back(worker_, iteration);
   worker_.host.save_interim(
       worker_.progress.point(), [this, &iteration] { return begin_save(iteration); },
@@ -196,31 +189,17 @@ void Executor::execute(const plan::Members& members) {
   if (worker_.frame.get<bool>(members.done)) make_due_changes();
 }
 
-/// A snapshot comes before the changes at its place.
-void Executor::make_first_changes() {
-  const Progress& progress = worker_.progress;
-  if (worker_.host.changes().empty()) return;
-  if (progress.interim > 0) {
-    const plan::Step& saved_at = worker_.plan.steps[plan::StepId(progress.next.value - 1)];
-    if (!std::get<plan::Iteration>(saved_at.action).may_split)
-      make_due_changes(Spot::inside_a_trip);
-  } else if (!progress.is_at_a_split()) {
-    make_due_changes();
-  }
-}
-
 /// Those that a checkpoint holds are reported again, since the first report may have been lost.
-void Executor::make_due_changes(Spot spot) {
+void Executor::make_due_changes() {
   const Progress& progress = worker_.progress;
   if (progress.members_began != 0) return;  // All members see the same values.
   for (const job::Change& change : worker_.host.changes().subspan(changes_made_)) {
-    const job::Place& place = change.place;
+    // With mixed backups it may first have been made after its place, and a replay must do the
+    // same.
+    if (!change.is_placed || !change.place.is_reached_at({progress.iterations, progress.lines}) ||
+        progress.iterations < change.applied.value_or(0))
+      return;
     job::Changes& made = worker_.changes;
-    const bool is_due =
-        spot == Spot::end_of_a_trip
-            ? place.is_reached_at({progress.iterations, progress.lines})
-            : place.early_point() == progress.point() && place.lines <= progress.lines;
-    if (!change.is_placed || (!is_due && changes_made_ == made.size())) return;
     worker_.frame.tune(worker_.plan, change.values);
     const std::size_t number = changes_made_++;
     if (number == made.size()) made.emplace_back(change).applied = progress.iterations;

@@ -51,10 +51,7 @@ class Executor {
   void execute(const plan::Call& call);
   void execute(const plan::Return& result);
   void execute(const plan::Iteration& iteration);
-  void take_offer(const plan::Iteration& offer);
-  enum class Spot { end_of_a_trip, inside_a_trip };
-  void make_due_changes(Spot spot = Spot::end_of_a_trip);
-  void make_first_changes();
+  void make_due_changes();
   void execute(const plan::Declare& declare);
   void execute(const plan::Release& release);
   void execute(const plan::Alias& alias);

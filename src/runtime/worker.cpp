@@ -18,15 +18,6 @@ bool Progress::pass(plan::Iteration::Marks marks) {
   return true;
 }
 
-/// Numbers are few, so after each million of them only half as many offers get one.
-bool Progress::pass_offer() {
-  constexpr int kBitsOfAMillion = 20;
-  if (++unnumbered_offers >> (interim >> kBitsOfAMillion) == 0) return false;
-  unnumbered_offers = 0;
-  ++interim;
-  return true;
-}
-
 Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& host)
     : job(job),
       host(host),

@@ -79,8 +79,7 @@ struct Progress : Course {
     std::int64_t count = 0;      // The iterations that effort has ended, or a member's own loops.
   };
   Splits splits;
-  std::int64_t interim = 0;            // As in job::Point.
-  std::int64_t unnumbered_offers = 0;  // Since the last that had a number.
+  std::int64_t interim = 0;  // As in job::Point.
 
   explicit Progress(const job::Job& job) : splits{job.first_period_s} {}
 
@@ -92,9 +91,6 @@ struct Progress : Course {
 
   /// Takes note of a trip. Returns whether it has ended an iteration.
   bool pass(plan::Iteration::Marks marks);
-  /// Takes note of an offer of a save. Returns whether that is an interim point. Every replay
-  /// numbers those alike, whether or not it saves there.
-  bool pass_offer();
 };
 
 /// All that one worker's steps work on.

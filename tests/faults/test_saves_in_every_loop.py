@@ -16,7 +16,6 @@ LOOPS = {
     "no array": f"var n = 0\nfor k in 0..900 {{ n += 1 + {TRIP} }}\nprint n",
     "a while in a branch": f"param go = 1\nvar k = 0\niterate pass in 0..1 {{ if go > 0 {{ while k < 900 {{ k += 1 + {TRIP} }} }} }}\nprint k",
     "under a reduction": f"var u: [0..9] int = 0\nvar n = 0\nlet s = sum(u)\nfor k in 0..900 {{ n += 1 + {TRIP} }}\nprint n + s",
-    "before a tunable": f"tunable step = 1\nvar u: [0..1] int\niterate pass in 0..1 {{ for k in 0..900 {{ u += step; assert {TRIP} == 0 }} }}\nprint sum(u)",
     "in a team": f"tunable step = 1\nvar n = 0\neach s in 0..1 on 2 tiles {{ for k in 0..900 {{ n += step + {TRIP} }} }}\nprint n",
 }
 
@@ -51,35 +50,35 @@ def test_a_loop_of_scalars_resumes_from_inside(tessel, loop):
     assert (tessel.directory / "out/h.npy").read_bytes() == (tessel.directory / "h.npy").read_bytes()
 
 
-MENDED = f"""tunable step = 1
-    var u: [0..1] int
-    fn walk(by: int) {{ for k in 0..900 {{ u += by; assert {TRIP} == 0 }} }}
-    iterate pass in 0..1 {{ walk(2 * step); assert step == 2 }}
-    print sum(u)
-    output u""".replace("by", "stride")
+def test_a_lower_step_mends_a_slow_trip_that_has_gone_wrong(tessel):
+    program = write(tessel, """tunable step = 2
+        var u: [0..1] int
+        iterate pass in 0..1 { for k in 0..80 { u += step; assert nap(50000 * (step - 1)) == 0 }; assert sum(u) <= 80 }
+        print sum(u)""")
+    command = ["run", program, "-n", 2, "--save-period", 1, *SAVED]
+    tessel(*command, status=1)
+    assert tessel(*command, "--set", "step=1").stdout == "80\n"
 
 
-@pytest.mark.parametrize("options", [[*SAVED, "--scratch", "disks"], SAVED[2:]], ids=["two machines", "one"])
-def test_a_tunable_mends_a_trip_that_failed_after_a_save_inside_it(tessel, options):
-    hold, command = tessel.write("", "hold"), ["run", write(tessel, MENDED), "-n", 2, "--save-period", 1, *options]
-    job = tessel.start(*command)
-    job.wait_for_event(tessel.directory / "events", "saved" if "disks" in options else "restart_point")
-    hold.unlink()
-    job.wait(status=1)
-    printed = tessel(*command, "--set", "step=2").stdout
-    again = sum(count > 2 for count in visits(tessel).values())
-    assert again < 900 and printed == f"{2 * (900 - again) + 4 * again}\n"
-    if "disks" in options:  # A run from the start makes the change at the same trip.
-        output = tessel.directory / "u.npy"
-        first = output.read_bytes()
-        output.unlink()
-        shutil.rmtree(tessel.directory / "disks")
-        assert tessel(*command, "--accept-older").stdout == printed and output.read_bytes() == first
-        assert visits(tessel)[1000] == 4
+UNDERRATED = """param work = 1000000
+    fn dear(x: f64) -> f64 { var y = x; for k in 0..work { y = 3.9 * y * (1 - y) }; return y }
+    var u: dense [0..KEPT] f64 = 0.3
+    var v: [0..2] f64 border wrap = 0.3
+    iterate pass in 0..1 { for t in 0..2000 { v = dear(v@1); u[t] = sum(v) } }
+    print sum(u)"""
+
+
+@pytest.mark.parametrize("kept, is_saved", [(2000, True), (10**7, False)], ids=["little is live", "a large history"])
+def test_a_loop_whose_work_is_underrated(tessel, kept, is_saved):
+    tessel("run", tessel.write(UNDERRATED.replace("KEPT", str(kept))), "-n", 2, "--save-period", 1, *SAVED)
+    assert any(event["iteration"] == 0 for event in events_in(tessel.directory / "events", "saved")) == is_saved
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_loops_offer_no_save.md")
-def test_a_loop_of_scalars_is_saved_after_the_last_iteration_of_a_job_with_tunables(tessel):
-    program = tessel.write("tunable limit = 1\nvar h = 1\niterate pass in 0..limit { h += 1 }\nfor k in 0..200000 { h = (31 * h + k) % 1009 }\nprint h")
-    tessel("run", program, "-n", 2, "--save-period", 0, *SAVED)
+@pytest.mark.parametrize("loops", [
+    "iterate pass in 0..1 { for k in 0..200000 { h = (31 * h + k + step) % 1009 } }",
+    "iterate pass in 0..step { h += 1 }\nfor k in 0..200000 { h = (31 * h + k) % 1009 }",
+], ids=["before a use of one", "after the last iteration"])
+def test_an_inner_loop_of_a_job_with_tunables_is_saved(tessel, loops):
+    tessel("run", tessel.write(f"tunable step = 1\nvar h = 1\n{loops}\nprint h"), "-n", 2, "--save-period", 0, *SAVED)
     assert any(event["iteration"] > 1 for event in events_in(tessel.directory / "events", "saved"))

@@ -45,7 +45,7 @@ def test_a_change_waits_for_the_trips_end_and_is_repeated_there_under_any_period
 
 def test_a_loop_that_uses_a_tunable_is_not_split(held):
     held.write(NESTED.replace("u += stride", "u += step"))
-    assert "in a long iteration, a checkpoint here holds" in held.tessel("explain", "held.tsl").stdout
+    assert "no tunable could change here" in held.tessel("explain", "held.tsl").stdout
     held.submit(*SIMULATED, *ALWAYS)
     held.run_to(160, saves=False)
     held.kill_everything()

@@ -32,12 +32,8 @@ struct Place {
   /// placed, this is `kMayBeEarly` or 0.
   std::int64_t early = 0;
 
-  Point early_point() const { return {iterations - 1, early}; }
   /// Where a change falls that may be no earlier than this, if the job goes on from `saved`.
-  Place from(Point saved) const {
-    const bool is_early = early != 0 && iterations <= saved.iteration;
-    return {std::max(iterations, saved.next_end()), lines, is_early ? saved.interim : 0};
-  }
+  Place from(Point saved) const { return {std::max(iterations, saved.next_end()), lines}; }
   bool is_reached_at(const Place& now) const {
     return iterations <= now.iterations && lines <= now.lines;
   }

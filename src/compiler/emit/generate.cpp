@@ -264,10 +264,8 @@ class PlanWriter {
   void write(const Iteration& iteration) {
     plan::Iteration step{
         .marks = iteration.marks, .live = iteration.live, .changing = iteration.changing};
-    step.offers_save =
-        !iteration.precedes_the_end && (iteration.marks == Iteration::Marks::inner_trip ||
-                                        iteration.marks == Iteration::Marks::other_trip);
-    step.may_split = step.offers_save && !iteration.precedes_a_tunable;
+    step.may_split = !iteration.is_barred && (iteration.marks == Iteration::Marks::inner_trip ||
+                                              iteration.marks == Iteration::Marks::other_trip);
     if (iteration.is_last) step.is_last = writer_.slot(*iteration.is_last);
     pauses_.push_back({add(step), procedure_, iteration.scope, &iteration});
   }

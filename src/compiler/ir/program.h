@@ -246,10 +246,7 @@ struct Iteration {
   Marks marks = Marks::counted_trip;
   std::optional<VariableId> is_last;
   std::vector<ArrayId> live, changing;
-  /// By `bar_splits`, in a program that has tunables: before the next counted trip ends, it may use
-  /// one, or it may end.
-  bool precedes_a_tunable = false, precedes_the_end = false;
-  Block retuning;  // Of an offer, until then: what must follow a change to the tunables here.
+  bool is_barred = false;  // By `bar_splits`.
 
   // The rest is only for its plan::Epilogue, so no analysis looks at it.
   ScopeId scope;

@@ -42,16 +42,7 @@ void StatementLowering::in_own_scope(const std::function<void()>& build) {
 ScopeId StatementLowering::current_scope() { return builder_.program.scopes.add(in_scope_); }
 
 Iteration StatementLowering::offer_of_a_save() {
-  Block retuning = builder_.collect([&] {
-    // The runtime makes the change. These tell the passes of it.
-    for (const Parameter& parameter : builder_.program.parameters)
-      if (const VariableId id = parameter.declared.variable; parameter.declared.is_tunable)
-        builder_.assign(id, builder_.read(id));
-    refresh_followers();
-  });
-  return {.marks = Iteration::Marks::other_trip,
-          .retuning = std::move(retuning),
-          .scope = current_scope()};
+  return {.marks = Iteration::Marks::other_trip, .scope = current_scope()};
 }
 
 void StatementLowering::emit_iteration(Iteration::Marks marks, std::optional<VariableId> is_last) {

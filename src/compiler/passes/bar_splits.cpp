@@ -1,10 +1,9 @@
-// Backward flows of two facts: whether the program may read a tunable before it next ends a counted
-// trip, and whether it may end before then.
+// A backward flow of one fact: whether the program may read a tunable, or end, before it next ends
+// a counted trip.
 #include <algorithm>
 
 #include "base/overloaded.h"
 #include "compiler/ir/effects.h"
-#include "compiler/ir/walk.h"
 #include "compiler/passes/passes.h"
 
 namespace tessel::passes {
@@ -12,15 +11,10 @@ namespace {
 
 using namespace ir;
 
-enum class Event { use_of_a_tunable, end };
-
 class Bars {
  public:
-  Bars(Program& program, Event event)
-      : program_(program),
-        seeks_end_(event == Event::end),
-        effects_(program),
-        tuned_(program.followers) {
+  explicit Bars(Program& program)
+      : program_(program), effects_(program), tuned_(program.followers) {
     for (const Parameter& parameter : program.parameters)
       if (parameter.declared.is_tunable) tuned_.insert(parameter.declared.variable);
   }
@@ -28,16 +22,12 @@ class Bars {
   void run() && {
     for (has_grown_ = !tuned_.empty(); std::exchange(has_grown_, false);)
       for (const ProcedureId id : program_.procedures.ids()) {
-        at_return_ = (seeks_end_ && id == kMain) || after_calls_[id];
+        at_return_ = id == kMain || after_calls_[id];
         grow(at_entry_[id], before(program_.procedures[id].body, at_return_));
       }
   }
 
  private:
-  bool& fact_of(Iteration& place) const {
-    return seeks_end_ ? place.precedes_the_end : place.precedes_a_tunable;
-  }
-
   bool grow(bool& fact, bool holds) {
     if (holds && !fact) fact = has_grown_ = true;
     return fact;
@@ -47,7 +37,7 @@ class Bars {
   bool uses_tunable(const Statement& statement) {
     const auto [read, written] = effects_.of(statement).variables;
     const auto is_tuned = [&](VariableId id) { return tuned_.contains(id); };
-    return !seeks_end_ && std::ranges::any_of(read, is_tuned) &&
+    return std::ranges::any_of(read, is_tuned) &&
            !(statement.as<Scalar>() && std::ranges::any_of(written, is_tuned));
   }
 
@@ -61,16 +51,16 @@ class Bars {
     return match(
         statement.node,
         [&](Iteration& s) {
-          fact_of(s) = after;
+          s.is_barred = after;
           return after && s.marks != Iteration::Marks::counted_trip;
         },
         [&](Repeat& s) {
-          if (s.offer) fact_of(*s.offer) = at_head_[&s];
+          if (s.offer) s.offer->is_barred = at_head_[&s];
           return grow(at_head_[&s], before(s.body, at_head_[&s]));
         },
         [&](If& s) {
           const bool then = before(s.then, after), otherwise = before(s.otherwise, after);
-          return then || otherwise || (!seeks_end_ && tuned_.contains(s.condition));
+          return then || otherwise || tuned_.contains(s.condition);
         },
         [&](Scope& s) {
           at_exit_[s.label] = after;
@@ -85,7 +75,6 @@ class Bars {
   }
 
   Program& program_;
-  bool seeks_end_;
   EffectAnalysis effects_;
   std::set<VariableId> tuned_;
   std::map<const Repeat*, bool> at_head_;
@@ -94,22 +83,8 @@ class Bars {
   bool at_return_ = false, has_grown_ = false;
 };
 
-void add_retuning(Block& block) {
-  for (Statement& statement : block) {
-    for (Block* inner : blocks_of(statement)) add_retuning(*inner);
-    auto* loop = statement.as<Repeat>();
-    if (!loop || !loop->offer) continue;
-    const Block retuning = std::exchange(loop->offer->retuning, {});
-    if (loop->offer->precedes_a_tunable && !loop->offer->precedes_the_end)
-      loop->body.insert(loop->body.begin(), retuning.begin(), retuning.end());
-  }
-}
-
 }  // namespace
 
-void bar_splits(Program& program) {
-  for (const Event event : {Event::use_of_a_tunable, Event::end}) Bars(program, event).run();
-  for (Procedure& procedure : program.procedures) add_retuning(procedure.body);
-}
+void bar_splits(Program& program) { Bars(program).run(); }
 
 }  // namespace tessel::passes

@@ -203,8 +203,6 @@ struct Iteration {
   std::optional<Slot> is_last;
   std::vector<ArrayId> changing;  // Those of `live` that the loops around it store.
   bool may_split = false;         // It ends a long iteration even if its marks do not count.
-  /// An interim one. If it may not split, a tunable is yet to be used, and may change here.
-  bool offers_save = false;
 };
 
 /// Binds the name to a new array of zeros.

@@ -5,6 +5,7 @@
 #include <deque>
 #include <random>
 
+#include "base/own_folder.h"
 #include "cluster/checkpoint/archive.h"
 #include "cluster/checkpoint/gathering.h"
 #include "cluster/checkpoint/reclaim.h"
@@ -411,6 +412,15 @@ TEST(Trickle, AShortJobPaysUnderAHundredthAndALongOneAFew) {
   Trickle resumed;
   resumed.note_recovery(2);
   EXPECT_NEAR(time_trickled(resumed, 8), 1.75, 0.25);
+}
+
+TEST_F(Copies, AnArchiveThatWasFullIsTriedAgain) {
+  const Archive archive(directory_.path / "archive", 4);
+  for (int tile = 0; tile < 4; ++tile) set(tile, 0, 50'000);
+  save(1);
+  OwnFolder::make(archive.directory_of({epoch, 1})).replace("did-not-fit", "");
+  archive.add({epoch, 1}, file(0), [] {});
+  EXPECT_EQ(archive.latest().iteration, 1);
 }
 
 TEST_F(Copies, TheArchiveKeepsTheLatestWholeCheckpoints) {
