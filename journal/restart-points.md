@@ -26,6 +26,6 @@ One run hung. A stop waited for the writing as soon as any worker had come to th
 ## Limits
 - Points are not hidden behind computing. The period is stretched instead, to ten times the last point's length.
 - The members of an `each` did not copy their state here, so a running one started again. [That is mended](bugs/restart_point_drops_running_members.md).
-- A file that is read back through a link, which the compiler cannot foresee, may hold a later write. The run then gives the point up.
+- A file that is read back through a link, which the compiler cannot foresee, may hold a later write. [Its hash tells](bugs/late_link_to_an_own_file_spoils_the_restart_point.md).
 - No test cuts the power. The order of the syncs was only read.
 - Several machines cannot use a point, since they would have to be sent its tiles, its staged files and its publisher's memory. They used to ignore it in silence, and are now refused.

@@ -8,6 +8,7 @@
 
 **Cost.** A stop that nobody answers takes about 20 s.
 A worker that was frozen during the stop, and wakes before its node, computes until the node ends it, or at most to its gate (36 iterations with the node held back a second). Nothing can tell it sooner, and it can neither save nor write.
+That is why a check which allows two such iterations fails now and then: on a crowded machine, one try in six gave four.
 
 **Test.** In `tests/launch`, test_silence.py: `test_a_paused_job_is_told_to_stop`, `test_machines_that_missed_a_stop_can_do_no_harm`.
 

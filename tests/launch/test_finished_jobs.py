@@ -231,9 +231,10 @@ def test_a_job_whose_output_was_lost_keeps_its_checkpoint(held):
     assert held.events("resumed")[-1]["iteration"] >= 80
 
 
-def test_a_finished_job_with_pieces_keeps_its_build(tessel, tmp_path):
+@pytest.mark.parametrize("option", ["--pieces", "--scratch=scratch", "--archive=archive"])
+def test_a_finished_job_that_leaves_a_checkpoint_keeps_its_build(tessel, tmp_path, option):
     tessel.write('var u: [0..200000] f64\niterate k in 0..9 { u += 1 }\nwrite u to "u.h5"')
-    run(tessel, *SIMULATED, "--pieces", env={"TESSEL_BUILDS": str(tmp_path / "builds")})
+    run(tessel, *SIMULATED, option, env={"TESSEL_BUILDS": str(tmp_path / "builds")})
     assert [path for path in tmp_path.glob("builds/*.jobs/*") if str(tmp_path / "job") in path.read_text()]
 
 
@@ -435,3 +436,14 @@ def test_a_run_from_the_start_does_not_find_its_own_result(tessel, tmp_path, mac
     run(tessel, *machines)
     (tmp_path / "first.npy").unlink()
     assert run(tessel, *machines).stdout == "3\n" and np.load(tmp_path / "first.npy")[0] == 0
+
+
+def test_that_a_job_would_meet_its_own_result_goes_by_what_it_will_read(tessel, tmp_path):
+    tessel.write(UPDATING)
+    for name, value in ("a", 0), ("b", 1):
+        (tmp_path / name).mkdir()
+        np.save(tmp_path / name / "model.npy", np.full(4, float(value)))
+    for name, total in ("a", 60), ("b", 61):
+        assert run(tessel, "--input", name, "--output", name).stdout == f"{total}\n"
+    (tmp_path / "b").rename(tmp_path / "c")
+    assert "c/model.npy" in run(tessel, "--input", "c", "--output", "c", status=75).stderr

@@ -83,11 +83,13 @@ class Keeper {
     loop_.run();
     net::ignore_for_good(SIGTERM);
     const auto job = ledger_.book().state_if_readable();
-    const bool is_over =
-        !request_.saves() ||
-        (job && job->is_finished() &&
-         (request_.is_unnamed ||
-          (request_.tunables.empty() && !ledger_.summary().value_or(job::Summary{}).has_pieces)));
+    // Only this build can go on from the last checkpoint, or export all of it.
+    const auto keeps_checkpoint = [this] {
+      return !request_.tunables.empty() || !request_.machines.scratch.empty() ||
+             !request_.archive.empty() || ledger_.summary().value_or(job::Summary{}).has_pieces;
+    };
+    const bool is_over = !request_.saves() || (job && job->is_finished() &&
+                                               (request_.is_unnamed || !keeps_checkpoint()));
     if (build_) build_->leave(is_over ? BuildHold::Job::is_over : BuildHold::Job::may_resume);
   }
 
@@ -156,7 +158,11 @@ class Keeper {
                   writer_.event(to_event(event, request_.job.tiles));
                   publishing_.note_saved(writer_.state().saved);
                 },
-            .on_lines = [this](const std::vector<std::string>& lines) { inputs_.note_lines(); writer_.lines(lines); },
+            .on_lines =
+                [this](const std::vector<std::string>& lines) {
+                  inputs_.note_lines();
+                  writer_.lines(lines);
+                },
             .on_progress = std::bind_front(&Keeper::progress, this),
             .on_end =
                 [this](const Outcome& outcome) {
@@ -309,7 +315,8 @@ class Keeper {
     if (end.outcome.status == ExitStatus::done && request_.saves() &&
         publishing_.has_lost(end.outcome.summary))
       client_->watcher().keep_checkpoint();
-    if (end.outcome.is_final() && end.outcome.status != ExitStatus::done) inputs_.note_failure(ledger_);
+    if (end.outcome.is_final() && end.outcome.status != ExitStatus::done)
+      inputs_.note_failure(ledger_);
     return writer_.record_end(end.outcome);
   }
 

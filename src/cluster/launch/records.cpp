@@ -160,10 +160,16 @@ void name_leftovers(const Request& request) {
         "an unfinished run wrote to {}. What this one does not write again stays", names));
 }
 
-void require_first_inputs(const Request& request) {
+void require_first_inputs(const Request& request, const files::Relocation& as_asked) {
   const Ledger ledger(request.job_folder);
-  const job::Inputs replaced =
-      changed_among(replaced_inputs(ledger, ledger.summary().value_or(job::Summary{})), request);
+  job::Inputs inputs = replaced_inputs(ledger, ledger.summary().value_or(job::Summary{}));
+  // A file in another place is its result only if that has been moved or copied there.
+  std::erase_if(inputs, [&](const auto& one) {
+    const std::string& path = one.second.path;
+    return as_asked(path) != path && status_if_present(path) &&
+           files::hash_of(path) != files::hash_of(as_asked(path));
+  });
+  const job::Inputs replaced = changed_among(as_asked(inputs), request);
   if (replaced.empty()) return;
   throw Refusal(
       fmt::format("the job finished earlier, and replaced {}. It would have to run from the start, "

@@ -62,6 +62,7 @@ void consent_to_recompute(Request& request);
 void name_leftovers(const Request& request);
 
 /// Throws a Refusal if a run from the start would apply a finished job to its own result.
-void require_first_inputs(const Request& request);
+/// `as_asked` leads from that job's paths to the request's.
+void require_first_inputs(const Request& request, const files::Relocation& as_asked = {});
 
 }  // namespace tessel::launch

@@ -111,12 +111,14 @@ void begin_another_job(Request& request, const std::optional<Json>& earlier, boo
   const bool is_same_build = earlier && earlier->value("version", "") == version();
   settle(request);
   if (!earlier && !has_used_keys(ledger) && ledger.book().state().run == 0) return;
-  if (earlier && is_same_build && !has_used_keys(ledger))
-    node::note_places(*ledger.folder(), places_in(*earlier), places_after_move(request, *earlier));
   if (earlier && is_same_computation(request, *earlier)) {
-    if (has_finished) require_first_inputs(request);
+    if (has_finished)
+      require_first_inputs(request, files::Relocation(std::array{places_in(*earlier),
+                                                                 places_in(describe(request))}));
     keep_tunables(request, *earlier);
   }
+  if (earlier && is_same_build && !has_used_keys(ledger))
+    node::note_places(*ledger.folder(), places_in(*earlier), places_after_move(request, *earlier));
   if (is_same_build && !has_finished && !has_used_keys(ledger)) name_leftovers(request);
   // Without job.json it may be what is left of a copy, and list the places of its original.
   if (!earlier) node::OutputPlaces(ledger.folder()).clear();
