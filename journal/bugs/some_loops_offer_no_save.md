@@ -24,6 +24,6 @@ We had foreseen the first and thought it the lesser harm, but missed the other t
 - In a program with tunables, a loop that ends no iteration is not saved after the last iteration. That save would replace the checkpoint from which a raised limit goes on. Only loops without arrays are affected, since the others count.
 - Inside another loop, a loop without arrays or externs loses its offer to a reduction that is under way, unless its range is written in numbers. It is nearly always short, and a round in every iteration would cost more.
 
-**Test.** `tests/faults/test_saves_in_every_loop.py`, whose last test is expected to fail.
+**Test.** `tests/faults/test_saves_in_every_loop.py`, where the test of tunables is expected to fail.
 
 **Found by** the test of [another fix](save_period_misses_a_slow_extern.md); the other cases are from [the design's own list](../long-iterations.md).

@@ -22,7 +22,8 @@ SavedInputs InputPages::seal(const dense::InputFiles& inputs,
     pages_.push_back(encoding::encode(std::exchange(rest, {})));
   }
   return {std::move(rest.inputs),
-          {std::move(rest.paths), identities, first_paths, stamps, std::move(rest.intakes)}};
+          dense::WrittenFiles::Inputs{std::move(rest.paths), identities, first_paths, stamps,
+                                      std::move(rest.intakes)}};
 }
 
 void add_pages(const std::map<std::uint64_t, InputPage>& pages, job::Inputs& inputs,

@@ -82,3 +82,14 @@ def test_a_loop_whose_work_is_underrated(tessel, kept, is_saved):
 def test_an_inner_loop_of_a_job_with_tunables_is_saved(tessel, loops):
     tessel("run", tessel.write(f"tunable step = 1\nvar h = 1\n{loops}\nprint h"), "-n", 2, "--save-period", 0, *SAVED)
     assert any(event["iteration"] > 1 for event in events_in(tessel.directory / "events", "saved"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/inner_scalar_loop_is_never_saved.md")
+@pytest.mark.parametrize("loops", [
+    "for chain in 0..chains { for k in 0..200000 { h = (31 * h + k) % 1009 } }",
+    "var u: [0..2000] int\niterate pass in 0..1 { for t in 1..2000 { u[t] = dear(u[t - 1]) } }\nh = sum(u)",
+], ids=["a nest of scalars", "a private loop"])
+def test_a_loop_inside_one_kernel_is_saved(tessel, loops):
+    head = "param chains = 1, work = 10000\nvar h = 1\nfn dear(x: int) -> int { var y = x; for k in 0..work { y = (31 * y + k) % 1009 }; return y }"
+    tessel("run", tessel.write(f"{head}\n{loops}\nprint h"), "-n", 2, "--save-period", 0, *SAVED)
+    assert any(event["iteration"] > 1 for event in events_in(tessel.directory / "events", "saved"))
