@@ -8,6 +8,8 @@
 
 **Fix.** [A formula is typed once](../names-and-fields-once.md#formulas), and such a tuple is then separate arrays and numbers. After `let t = (a, 5)` it is an array of pairs, so `s * t` is refused.
 
-**Cost.** That refusal. The formula is checked twice.
+**Cost.** That refusal. The formula is checked at least three times.
+
+**A wrong guess.** Typing it a second time was thought enough. In 6 of 10,000 programs, that showed another such tuple.
 
 **Test.** `number_beside_an_array` in `tests/language/test_records.py`, and `unlike_fields` in `tests/random/test_same_meaning.py`.

@@ -10,3 +10,7 @@ def test_every_spelling_prints_the_same_or_is_refused(kind, first_seed, tmp_path
     share_that_agrees, wrong = campaign(kind, range(first_seed, first_seed + 50), tmp_path)
     assert not wrong, wrong[0]
     assert share_that_agrees > 0.7
+
+
+def test_seeds_that_found_bugs(tmp_path):
+    assert campaign("unlike_fields", [501624, 501780, 501886], tmp_path) == (1, [])

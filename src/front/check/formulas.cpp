@@ -121,17 +121,19 @@ void find_type(Context& context, FormulaType& type, const std::function<void()>&
   FormulaType* const outer = context.names.typing;
   type.is_conditional = outer && outer->is_conditional;
   const Temporarily innermost(context.names.typing, &type);
-  // What a tuple is may show only to its right, as in `(0, b) * m`.
+  // What a tuple is may show only to its right, as in `(0, b) * m`. That can change how the next
+  // one is read, so typing goes on until no more are found.
   std::set<const Syntax*> separate;
   const auto is_settled = [&] {
     check();
-    separate = type.separate_tuples;
-    return separate.empty();
+    return std::exchange(separate, type.separate_tuples) == type.separate_tuples;
   };
-  if (!keep_if(context, is_settled)) {
-    type.separate_tuples = std::move(separate);
-    if (!would_pass(context, check)) type.separate_tuples.clear();  // A function takes only tuples.
+  while (!keep_if(context, is_settled)) {
+    type.separate_tuples = separate;
+    if (would_pass(context, check)) continue;
+    type.separate_tuples.clear();  // A function takes only tuples.
     check();
+    break;
   }
   for (const auto& [written, part] : type.parts)
     if (outer && part.made) outer->parts[written].made = part.made;
