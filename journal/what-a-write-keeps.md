@@ -30,6 +30,10 @@ The job, each member and the interpreter put intakes into their [table of writes
 
 A filter's rows count as read if one reading took them all, or if the counts of several filters add up to exactly the whole. Filters that overlap could add up by chance; the array must then also have as many rows as the table.
 
+A dataset that is read through an external link is entered under its own file. The sources of a virtual dataset are not.
+
+A review of this change found that SEG-Y's `:headers` counted as records whose fields a write would lose, so that a sound update was refused. Only `.npy` and HDF5 report fields.
+
 `tests/files/test_random_updates.py` makes histories of readings and writes, and demands a refusal exactly where something would be lost. Eight of its nine cases fail on the first guard.
 
 ## Where it is checked

@@ -152,3 +152,18 @@ with tessel.Job(program, processes=2) as job:
     job.put()""", "caller.py")
     done = tessel.start_other(sys.executable, "-B", caller, env={"PYTHONPATH": str(ROOT / "python"), "TESSEL": str(TESSEL)}).wait(status=1)
     assert done.stdout == "replaced\n" and "would be lost" in done.stderr
+
+
+def test_trace_headers_that_were_read_need_not_be_written_back(tessel, tmp_path):
+    segyio.tools.from_array2D(str(tmp_path / "a.sgy"), np.ones((2, 3), "f4"))
+    text = 'input h: [0..?] (sx: int, gx: int) from "a.sgy:headers"\ninput t: [0..?, 0..?] f32 from "a.sgy"\nwrite 2 * t to "a.sgy"'
+    tessel("run", tessel.write(text), "--interpret")
+    assert np.all(segyio.tools.cube(str(tmp_path / "a.sgy")) == 2)
+
+
+@pytest.mark.parametrize("way", [["--interpret"], ["-n", 2]], ids=str)
+def test_a_window_that_was_read_through_an_external_link_does_not_crop_its_dataset(tessel, tmp_path, way):
+    with h5py.File(tmp_path / "line.h5", "w") as line, h5py.File(tmp_path / "all.h5", "w") as survey:
+        line["speed"], survey["line7"] = np.arange(6.0), h5py.ExternalLink("line.h5", "/speed")
+    program = tessel.write('input t: [0..2] f64 from "all.h5:line7" at 1\nwrite t to "line.h5:speed"')
+    assert "would be lost" in tessel("run", program, *way, status=1).stderr

@@ -173,6 +173,10 @@ Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack, bool as_written)
     : stored_(open_and_name(location, name_)),
       type_(hdf5().H5Tget_native_type(Hdf5Id(hdf5().H5Dget_type(stored_.id())), H5T_DIR_ASCEND)),
       shape_(stored_.shape()) {
+  if (stored_.file_name() != location.path) {
+    linked_file_ = stored_.file_name();
+    name_ = stored_.name_in_file();
+  }
   // NetCDF's library reads plain HDF5 too, so a file without its marks may be meant as either.
   const bool is_variable = is_made_as_netcdf(stored_.id()) || is_netcdf(location);
   if (is_variable && !as_written) shape_ = netcdf_shape(stored_.id());

@@ -18,6 +18,7 @@ class Hdf5Dataset {
   Hdf5Dataset(const Location& location, bool unpack, bool as_written);
 
   const std::string& name() const { return name_; }
+  const std::string& linked_file() const { return linked_file_; }
   /// If its type is an array, that array's dimensions come last.
   const Shape& shape() const { return shape_; }
   const Element& element() const { return element_; }
@@ -29,7 +30,7 @@ class Hdf5Dataset {
  private:
   std::string read_items(const Box& box, hid_t type);
 
-  std::string name_;
+  std::string name_, linked_file_;
   StoredDataset stored_;
   Hdf5Id type_;
   std::optional<Hdf5Id> staged_fill_;  // In place of its own creation properties.

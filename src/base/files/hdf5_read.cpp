@@ -22,6 +22,7 @@ class Hdf5Source : public BufferedSource {
     auto header = library_.ask_for<DatasetHeader>(request);
     packing_ = std::move(header.packing);
     dataset = std::move(header.name);
+    linked_file = std::move(header.linked_file);
     shape = std::move(header.shape);
     element = std::move(header.element);
     for (const Element::Field& field : element.fields)

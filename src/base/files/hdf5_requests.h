@@ -25,9 +25,9 @@ struct OpenDataset {
 struct DatasetHeader {
   Shape shape;
   Element element;
-  std::string packing;  // Differs if the stored numbers stand for other values.
-  std::string name;
-  TESSEL_FIELDS(shape, element, element.others, packing, name)
+  std::string packing;            // Differs if the stored numbers stand for other values.
+  std::string name, linked_file;  // As in Source.
+  TESSEL_FIELDS(shape, element, element.others, packing, name, linked_file)
 };
 
 /// Gives the DatasetPlace of `place_of_dataset`.

@@ -23,7 +23,8 @@ class Server {
     borrow_if_lent(open);
     dataset_.emplace(open.location, open.unpack, open.as_written);
     return encoding::encode(DatasetHeader{dataset_->shape(), dataset_->element(),
-                                          dataset_->describe_packing(), dataset_->name()});
+                                          dataset_->describe_packing(), dataset_->name(),
+                                          dataset_->linked_file()});
   }
   std::string operator()(const FindMatlabVariable& find) {
     const OpenDataset& open = find.where;

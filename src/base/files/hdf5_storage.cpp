@@ -136,6 +136,7 @@ StoredDataset::StoredDataset(Hdf5Id dataset, int depth)
 }
 
 std::string StoredDataset::file_name() const { return name_from(hdf5().H5Fget_name, id()); }
+std::string StoredDataset::name_in_file() const { return name_from(hdf5().H5Iget_name, id()); }
 
 void StoredDataset::expect_plain_storage(H5D_layout_t layout) const {
   const auto& h5 = hdf5();

@@ -21,6 +21,8 @@ class StoredDataset {
  public:
   explicit StoredDataset(Hdf5Id dataset, int depth = 0);
 
+  std::string file_name() const;
+  std::string name_in_file() const;
   hid_t id() const { return dataset_; }
   hid_t creation() const { return creation_; }
   const Shape& shape() const { return shape_; }
@@ -43,7 +45,6 @@ class StoredDataset {
   std::unique_ptr<StoredDataset> open_source(const Mapping& mapping) const;
   void test(Mapping& mapping) const;
   void expect_plain_storage(H5D_layout_t layout) const;
-  std::string file_name() const;
 
   Hdf5Id dataset_, creation_;
   int depth_;

@@ -37,13 +37,16 @@ Intake intake_of(const Source& source, const Location& location, const Declared&
     intake.dataset = full_name(source.dataset);
   else
     intake.options = location.dataset;
+  const std::string folder = directory_of(location.path) + "/";
+  intake.linked_file =
+      source.linked_file.substr(source.linked_file.starts_with(folder) ? folder.size() : 0);
   if (whole != array.shape) intake.part = Intake::Part::window;
   if (source.rows_left_out > 0 && !whole.empty()) {
     intake.rows = intake.part == Intake::Part::all ? whole[0] : 0;
     intake.part = Intake::Part::chosen;
     intake.whole[0] += source.rows_left_out;
   }
-  if (format != Format::table && source.element.is_record()) {
+  if ((format == Format::npy || format == Format::hdf5) && source.element.is_record()) {
     intake.fields = names_of(source.element);
     Shape inner;
     const Type record = unfold(array.element, inner);

@@ -29,20 +29,22 @@ struct Intake {
   };
 
   Format format = Format::memory;
-  std::string dataset;  // In an HDF5 file, the full name of the one that was found.
-  std::string options;  // In any other, what followed the path's colon.
-  bool is_own = false;  // The program had written what it read.
+  std::string dataset;      // In an HDF5 file, the full name of the one that was found.
+  std::string linked_file;  // If an external link led there. It may start from this file's folder.
+  std::string options;      // In any other format, what followed the path's colon.
+  bool is_own = false;      // The program had written what it read.
   Part part = Part::all;
   Shape whole;            // The shape that the array would have had with all of the file.
   std::int64_t rows = 0;  // How many were chosen.
   /// As declared, except that a tuple which was filled from records has their names.
   Type element;
   bool is_by_place = false;  // It was such a tuple.
-  /// The `names_of` the file's elements, read or not. A table's are left to table_update.h.
+  /// The `names_of` the records of .npy or HDF5, read or not. A table's are left to table_update.h.
   std::vector<std::string> fields;
 
   bool operator==(const Intake&) const = default;
-  TESSEL_FIELDS(format, dataset, options, is_own, part, whole, rows, element, is_by_place, fields)
+  TESSEL_FIELDS(format, dataset, linked_file, options, is_own, part, whole, rows, element,
+                is_by_place, fields)
 };
 using Intakes = std::vector<Intake>;
 

@@ -23,7 +23,8 @@ class Source {
   Element element;
   /// How many more rows the file has than `shape`, since the path's options chose among them.
   std::int64_t rows_left_out = 0;
-  std::string dataset;  // In an HDF5 file, the name of the one that was found.
+  std::string dataset;      // In an HDF5 file, the name of the one that was found.
+  std::string linked_file;  // And its file, if an external link led to another.
 };
 
 /// A dense file's shape, with each dimension split row-major into one or more of the program's.

@@ -43,7 +43,11 @@ void WriteTable::add(const std::string& path, const std::string& part, Write wri
 
 bool WriteTable::add(const std::string& path, const Intake& intake) {
   if (intake.format == Format::segy) segy_options_.insert(intake.options);
-  Intakes& known = files_[entry_of_(path)].read[intake.dataset];
+  const std::string holder =
+      intake.linked_file.empty()
+          ? path
+          : (std::filesystem::path(directory_of(path)) / intake.linked_file).string();
+  Intakes& known = files_[entry_of_(holder)].read[intake.dataset];
   const auto same = std::ranges::find_if(known, [&](const Intake& other) {
     return other.options == intake.options && other.part == intake.part &&
            other.element == intake.element && other.is_own == intake.is_own;
