@@ -31,6 +31,10 @@ run 1 set --output /shared/project/out
 on 0 mv /shared/project/out /shared/project/first
 run 1 set --output /shared/project/out --set value=2
 
+on 1 mkdir -m 700 /shared/project/job
+on 0 mv /shared/project/job /shared/project/old
+on 1 "$TESSEL" node --join /shared/project/job --scratch /disk/scratch 2> joined
+
 on 0 mkdir -p /shared/in/day; on 0 cp speed.csv survey.h5 /shared/in
 run 1 get --input /shared/in > got
 on 0 cp speed.npy /shared/in; on 0 cp speed.npy /shared/in/day/BFO.npy
@@ -67,10 +71,11 @@ def test_each_run_finds_the_files_as_other_machines_left_them(tessel, tmp_path, 
         file["v"], file["stations"] = [1.0], range(3)
     console = boot(tmp_path, f"add_machines 3; mount_all {mount}\n{SCRIPT}")
     assert (tmp_path / "all.h5").exists(), console
-    told = {name: (tmp_path / name).read_text() for name in ("failures", "said", "got", "readers", "while_alive", "once_dead")}
+    told = {name: (tmp_path / name).read_text() for name in ("failures", "said", "joined", "got", "readers", "while_alive", "once_dead")}
 
     assert not told["failures"], told["said"]
     assert {path.parent.name: np.load(path)[0] for path in tmp_path.glob("project/*/model.npy")} == {"first": 1, "out": 2}
+    assert "there is no /shared/project/job:" in told["joined"]
     assert told["got"] == "1 1 false\n2 2 true\n"
     assert told["readers"] == "1001:1001\n"
     with h5py.File(tmp_path / "all.h5") as file:
