@@ -21,7 +21,7 @@ Its refusals of a header had no option, so each was a bug by itself.
 | Option | Outcome |
 |---|---|
 | No words at all | Not possible. `# upper crust` and `# amplitude dt=0.01` have the shape of `# depth vp`, `km,s` that of a row with two bad cells, and `Total,2` that of any row |
-| Find totals by arithmetic alone | Not built. In small tables 1, 2, 3 is common, and every process would parse every number. It is used only where the last row's first cell is empty, or is text below numbers |
+| Find totals by arithmetic alone | Not built. In small tables 1, 2, 3 is common, and every process would parse every number. It is used only for rows that say Total, and for a last row whose first cell is empty, or is text below numbers |
 | Read a run of comments both as a header and as a legend, and refuse if they differ | Not built. It refuses `vp` below `# depth vp` and `# upper crust` |
 | Decide by places and kinds of cell wherever they can. Keep the other words in one file, and give every doubt an option | Chosen |
 
@@ -31,6 +31,7 @@ Its refusals of a header had no option, so each was a bug by itself.
 - `by`, `in`, `is` and `per` make a sentence by the length of their neighbours. Three lists of exceptions went.
 - `:header=line3` settles every doubt about the header, so a needless one now costs an option and not an edited file.
 
+A check of this version found that it [dropped a row](bugs/first_row_with_a_remark_is_dropped_as_units.md) and [refused three headers](bugs/header_below_an_ordinary_comment_is_refused.md) that the first had read: more general rules also reach further than was meant.
 The reader is no shorter for this, and `table_words.cpp` still has units, joining words, names of a time of day, marks of a missing value, labels such as `Columns:`, and totals.
 
 ## What no reader can tell

@@ -203,7 +203,7 @@ def _importing_from_here(text: str, folder: Path) -> str:
         way = os.path.relpath(Path.cwd(), folder.resolve()).translate(str.maketrans({"{": "{{", "}": "}}", '"': '\\"', "\\": "\\\\"}))
         return f'{match["word"]}"{way}/{match["path"]}"'
 
-    return re.sub(r'(?P<word>\bimport[ \t]*)?"(?P<path>(?:[^"\\\n]|\\.)*)"', lead_here, text)
+    return re.sub(r'(?m)(?P<word>(?:^|;)[ \t]*import[ \t]*)?"(?P<path>(?:[^"\\\n]|\\.)*)"', lead_here, text)
 
 
 def _flags(options):

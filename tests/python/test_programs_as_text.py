@@ -10,7 +10,7 @@ import tessel as package  # noqa: E402
 
 PROGRAM = '''import "two.tsl"; import "parts/three.tsl" as other
 fn six() = two() * other.three()
-print "import ", "of", six()
+print "{if six() > 0 then "import " else "export"}", "of", six()
 '''
 
 

@@ -216,12 +216,15 @@ class Audit {
         marked_rows_.see_comment(layout_, *text, line);
         if (!layout_.stated.has_comments) other_headers_.see_comment(layout_, *text, line);
       }
+      if (role == TableLayout::Role::header) see_repeat(*text, line);
       if (role != TableLayout::Role::row) continue;
+      expect_no_lone_title();
       if (!see_row(cursor.whole_row(*text, layout_.separator), line))
         ++layout_.rows_left_out;
       else if (++layout_.rows % TableLayout::kRowsPerPlace == 0)
         layout_.places.push_back(cursor.place());
     }
+    expect_no_lone_title();
     marked_rows_.finish(layout_);
     extra_cells_.finish(layout_);
     totals_.finish(contents, layout_, first_row_);
@@ -254,11 +257,34 @@ class Audit {
         layout_.reads_text(cells_))
       return;
     for (std::size_t i = 0; i < layout_.held.size(); ++i)
-      if (is_text(cells_[i]) && layout_.held[i].is_numeric())
-        throw Malformed(fmt::format(
-            "line {}, \"{:.80}\", may be a remark or a row without values. Put # before it, or add "
-            ":empty_rows=nan to the path if it is a row",
-            line, row));
+      if (is_text(cells_[i]) && layout_.held[i].is_numeric()) refuse_remark(row, line);
+    // Below a header of two lines, pandas gives the index's name a line of its own.
+    if (layout_.rows == 0 && !layout_.names.empty() && layout_.names[0].empty() &&
+        is_text(cells_[0]) &&
+        std::ranges::all_of(std::span(cells_).subspan(1), &std::string_view::empty) &&
+        !layout_.titles.empty())
+      refuse_remark(row, line);
+  }
+
+  /// A title that could be a row without values begins a joined file only if the header follows.
+  void see_repeat(std::string_view text, LineNumber line) {
+    split_cells(text, layout_.separator, cells_);
+    if (text == layout_.header)
+      lone_title_ = {};
+    else if (text != layout_.units && !is_comment(text) && layout_.fits(cells_) &&
+             !layout_.reads_text(cells_))
+      lone_title_ = {std::string(text), line};
+  }
+
+  void expect_no_lone_title() const {
+    if (lone_title_.second != 0) refuse_remark(lone_title_.first, lone_title_.second);
+  }
+
+  [[noreturn]] static void refuse_remark(std::string_view row, LineNumber line) {
+    throw Malformed(fmt::format(
+        "line {}, \"{:.80}\", may be a remark or a row without values. Put # before it, or add "
+        ":empty_rows=nan to the path if it is a row",
+        line, row));
   }
 
   /// A number such as 0,5 or 12.25 shows which mark is the decimal one.
@@ -285,6 +311,7 @@ class Audit {
   Totals totals_;
   ExtraCells extra_cells_;
 
+  std::pair<std::string, LineNumber> lone_title_;
   std::string first_text_;
   Cells first_row_, cells_;
 };

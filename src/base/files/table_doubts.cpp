@@ -21,7 +21,7 @@ bool differ_only_in_digits(std::string_view word, std::string_view other) {
     std::erase_if(rest, [](unsigned char c) { return std::isdigit(c) != 0; });
     return rest;
   };
-  return !word.empty() && !other.empty() && word != other && stem(word) == stem(other);
+  return word != other && stem(word) == stem(other) && stem(word) != word && stem(other) != other;
 }
 
 bool has_digits_and(std::string_view cell, std::string_view marks) {
@@ -134,7 +134,8 @@ class Header {
 
   /// The lines of a legend have the columns' numbers, or their units, one above the other.
   [[nodiscard]] bool makes_a_legend_with(const Line& line) const {
-    if (is_comment(line.text) != is_comment(reading_.header) || reading_.is_row(line.text))
+    if (is_comment(line.text) != is_comment(reading_.header) || reading_.is_row(line.text) ||
+        line.text.find('=') != kNone)
       return false;
     const Cells others = names_in(uncommented(line.text), reading_.separator);
     for (std::size_t i = 0; i < std::min(names_.size(), others.size()); ++i)
@@ -142,8 +143,11 @@ class Header {
     const auto ends_in_its_unit = [](const Cells& words) {
       return words.size() > 1 && is_unit(words.back()) && is_word(words[0]) && !is_unit(words[0]);
     };
+    // One letter, such as S or g, is as often a name.
     return !reading_.uses(names_.size() - 1) && ends_in_its_unit(names_) &&
-           ends_in_its_unit(others);
+           ends_in_its_unit(others) &&
+           (names_.back().size() > 1 ||
+            (others.size() == names_.size() && !is_sentence(others, true)));
   }
 
   /// It has a number, and each cell is of a kind that its column holds.

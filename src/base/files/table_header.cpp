@@ -216,22 +216,33 @@ class Search {
 bool may_come_again(const Reading& reading, std::string_view title) {
   const Cells cells = cells_of(title, reading.separator);
   return reading.role_of(title) != TableLayout::Role::row || !reading.fits(cells) ||
-         std::ranges::none_of(cells, is_number) || reading.are_words_of_a_title(cells);
+         (std::ranges::none_of(cells, is_number) &&
+          (reading.stated.keeps_empty_rows != true || reading.reads_text(cells))) ||
+         reading.are_words_of_a_title(cells);
 }
 
-/// It has no number, and has a unit where the rows have no text, such as a phase S.
+/// It has no number, date or code, and has a unit where the rows have numbers.
 bool is_line_of_units(const Reading& reading, std::string_view line) {
   const Cells cells = cells_of(line, reading.separator);
   if (is_blank(line) || std::ranges::any_of(cells, is_number)) return false;
-  if (!reading.fits(cells))
-    return !cells.empty() && std::ranges::all_of(cells, [](std::string_view cell) {
-      return cell.empty() || cell == "-" || is_unit(cell);
-    });
-  for (std::size_t i = 0; i < reading.width; ++i)
-    if (is_unit(cells[i]) && !reading.held[i].text &&
-        (cells[i].size() > 1 || reading.held[i].numbers || reading.reads_text(cells)))
-      return true;
-  return false;
+  const auto is_unit_or_none = [](std::string_view cell) {
+    return cell.empty() || cell == "-" || is_unit(cell);
+  };
+  if (!reading.fits(cells)) return !cells.empty() && std::ranges::all_of(cells, is_unit_or_none);
+  bool has_unit = false;
+  for (std::size_t i = 0; i < reading.width; ++i) {
+    const std::string_view cell = cells[i];
+    const bool starts_small =
+        !cell.empty() && std::islower(static_cast<unsigned char>(cell[0])) != 0;
+    if (reading.held[i].text) {
+      if (!is_unit_or_none(cell) && !starts_small && cell.find("YY") == kNone) return false;
+    } else if (is_unit(cell)) {
+      // A column that is empty so far may be one of remarks or flags.
+      has_unit = has_unit || reading.held[i].numbers || reading.reads_text(cells) ||
+                 (starts_small && cell.size() > 1 && std::ranges::all_of(cells, is_unit_or_none));
+    }
+  }
+  return has_unit;
 }
 
 }  // namespace

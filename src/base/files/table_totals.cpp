@@ -18,27 +18,40 @@ bool is_code(std::string_view cell) {
          std::ranges::none_of(cell, [](unsigned char c) { return std::islower(c) != 0; });
 }
 
-/// Whether, in a column that is read, the last row is the sum of two or more numbers above it.
-bool adds_up(ByteSource& contents, const TableLayout& layout) {
+/// Rows that say Total, and the last if `is_last_too`, may each be the sum of two or more numbers
+/// since the one before. If half of them are, in a column that is read, gives the line of one.
+std::optional<std::int64_t> line_that_adds_up(ByteSource& contents, const TableLayout& layout,
+                                              bool is_last_too, std::string& text) {
   struct Sum {
-    double above = 0, last = 0;
+    double value = 0;
     std::int64_t terms = 0;
   };
   std::vector<Sum> sums(layout.columns.size());
   TableCursor cursor(contents, layout.places[0]);
   Cells cells;
   std::string buffer;
+  std::int64_t rows = 0, suspects = 0, matches = 0, line = 0;
   while (const auto row = layout.next_row(cursor, cells)) {
     layout.split(*row, cursor.place().lines, cells);
+    const bool is_suspect =
+        (++rows == layout.rows && is_last_too) || std::ranges::any_of(cells, says_total);
+    bool adds_up = false;
     for (std::size_t i = 0; i < sums.size(); ++i) {
       const double value = real_in(respelled(cells[layout.columns[i].index], buffer)).value_or(0);
-      sums[i].above += std::exchange(sums[i].last, std::isnan(value) ? 0 : value);
-      sums[i].terms += sums[i].last == 0 ? 0 : 1;
+      adds_up = adds_up ||
+                (sums[i].terms > 1 && std::abs(sums[i].value - value) < 1e-6 * std::abs(value));
+      if (is_suspect)
+        sums[i] = {};
+      else if (value != 0 && !std::isnan(value))
+        sums[i] = {sums[i].value + value, sums[i].terms + 1};
+    }
+    suspects += is_suspect ? 1 : 0;
+    if (is_suspect && adds_up && ++matches == 1) {
+      line = cursor.place().lines;
+      text = *row;
     }
   }
-  return std::ranges::any_of(sums, [](const Sum& sum) {
-    return sum.terms > 2 && std::abs(sum.above - sum.last) < 1e-6 * std::abs(sum.last);
-  });
+  return matches > 0 && 2 * matches >= suspects ? std::optional(line) : std::nullopt;
 }
 
 }  // namespace
@@ -86,7 +99,10 @@ void Totals::finish(ByteSource& contents, const TableLayout& layout, const Cells
   const std::string_view start = cells_of(last_row_.text, layout.separator)[0];
   const bool is_set_off = !layout.uses(0) && !first_row[0].empty() &&
                           (start.empty() || (is_text(start) && is_number(first_row[0])));
-  if (is_set_off && adds_up(contents, layout)) refuse(last_row_);
+  if (!is_set_off && sure_labels_ == 0) return;
+  std::string text;
+  if (const auto line = line_that_adds_up(contents, layout, is_set_off, text))
+    refuse({*line, text});
 }
 
 void Totals::refuse(const Text& label) {
