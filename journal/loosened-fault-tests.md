@@ -16,6 +16,6 @@ To try the old checks, 16 seeds of `cleaned` weather and 16 of `preempted` ran o
 | 8 | In `test_all_that_a_cleaner_took_is_back_before_the_next_save` a slow save could hide a missing repair | Put back | The very record that was taken must return. If a save came between, that one is cleaned too |
 | 9 | A node could die of SIGTERM after it had reported its stop | Put back | No node did in the 32 runs. Nothing was changed for a node that is leaving, so a campaign may find it again |
 | | So could a command | **Still accepted** | With the old check 12 of 16 `preempted` runs failed. The command dies of SIGTERM as a rule, and the job's stop does not rest on it: those runs had no other finding. That weather is later than 3fed95f2 |
-| | A job that had just finished was not run again on empty disks | Put back | Its disks are erased again, and its lines and files are checked. Only its saves may go back, since a job that finishes archives nothing, and both copies are gone. Seeds 716041 and 725030 pass without that excuse, but in one run each, which need not have met the race |
+| | A job that had just finished was not run again on empty disks | Replaced | Half of such runs keep their disks and every check. In the others the disks are erased again, and the lines and final files are checked. Saves may then go back, since a job that finishes archives nothing, and both copies are gone. Seeds 716041 and 725030 pass without that excuse, but in one run each, which need not have met the race |
 | 10 | `fences.pml` and the referee's rule for writers are gone | **Not reached** | They modelled fences, which no longer exist, and `publisher.pml` has both their rules. It still has one file and no HDF5 merge, and no simulated schedule has outputs |
 | 11 | Seed 50899649 passes without its fix | Replaced | A seed names a schedule only for one simulator. `AWokenCoordinatorListsNoMachines` scripts the case, and [was found to fail without the fix](checking-the-promises.md). It was seen to fail so again at d32bb35f |

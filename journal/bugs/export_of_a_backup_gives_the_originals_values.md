@@ -8,6 +8,6 @@
 
 **Fix.** While the original is in its place, only the places that were copied along, and those given by options, are searched.
 
-**Cost.** A backup without scratch or an archive of its own has nothing to export, unless the default scratch still has its save.
+**Cost.** A backup without scratch or an archive of its own is exported only with `--scratch`.
 
 **Test.** `test_a_backup_is_exported_as_it_was` in `tests/launch/test_copies_and_stores.py`.

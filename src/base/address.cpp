@@ -5,14 +5,11 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <netdb.h>
-#include <sys/un.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
-#include <deque>
 #include <fstream>
-#include <mutex>
 #include <optional>
 #include <sstream>
 #include <vector>
@@ -83,23 +80,6 @@ std::string default_host(const std::vector<Interface>& all) {
   return found == all.end() ? kLoopback : found->host;
 }
 
-// Between our finding a port free and the program's opening it, another Tessel process could find
-// it free too. A local socket named after the port warns it off, and vanishes with this process.
-bool reserve(std::uint16_t port) {
-  static std::mutex mutex;
-  static std::deque<std::pair<std::uint16_t, FileDescriptor>> reservations;
-  const std::scoped_lock lock(mutex);
-  if (std::ranges::any_of(reservations, [&](const auto& own) { return own.first == port; }))
-    return true;
-  FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  sockaddr_un name{.sun_family = AF_UNIX};
-  fmt::format_to(name.sun_path + 1, "tessel-port-{}", port);
-  if (::bind(socket.get(), reinterpret_cast<sockaddr*>(&name), sizeof name) != 0) return false;
-  reservations.emplace_back(port, std::move(socket));
-  if (reservations.size() > 4) reservations.pop_front();
-  return true;
-}
-
 }  // namespace
 
 std::string Address::text() const { return fmt::format("{}:{}", host, port); }
@@ -146,23 +126,6 @@ std::string host_name() {
   char name[256] = {};
   ::gethostname(name, sizeof name - 1);
   return name;
-}
-
-bool is_free(const Address& address) try {
-  return bool(listen_on(address.host, {address.port, address.port}));
-} catch (const WorldError&) {
-  return false;
-}
-
-bool reserve_if_free(const Address& address) { return reserve(address.port) && is_free(address); }
-
-std::uint16_t free_port(const std::string& host, PortRange ports) {
-  constexpr PortRange kBelowEphemeral{10000, 32000};
-  for (int attempt = 0; attempt < 200; ++attempt) {
-    const std::uint16_t port = port_of(listen_on(host, ports.first ? ports : kBelowEphemeral));
-    if (reserve(port)) return port;
-  }
-  throw WorldError(fmt::format("other jobs have taken the free ports on {}; widen --ports", host));
 }
 
 }  // namespace tessel::net

@@ -38,14 +38,4 @@ std::string own_host(const std::string& interface);
 
 std::string host_name();
 
-bool is_free(const Address& address);
-
-/// Whether it is free, and no other Tessel process means to open it. They then leave it to this
-/// one.
-bool reserve_if_free(const Address& address);
-
-/// A port that is free just now, for a program that cannot be handed an open socket. It is not
-/// one that the kernel would give to an outgoing connection meanwhile.
-std::uint16_t free_port(const std::string& host, PortRange ports);
-
 }  // namespace tessel::net

@@ -152,8 +152,11 @@ void remove_unneeded_builds(const OwnFolder& builds, const std::string& own_id) 
     for (const std::string& job : jobs.names())
       if (!job.ends_with(kMissed)) forget_if_abandoned(jobs, job);
     // It goes with the drafts, since half a build must not be left under its own name.
-    if (::unlinkat(builds.descriptor().get(), name.c_str(), AT_REMOVEDIR) == 0 && builds.has(id))
-      builds.rename(id, kDraft + unique_suffix());
+    if (::unlinkat(builds.descriptor().get(), name.c_str(), AT_REMOVEDIR) != 0 || !builds.has(id))
+      continue;
+    const std::string draft = kDraft + unique_suffix();
+    builds.rename(id, draft);
+    if (builds.has(name)) builds.rename(draft, id);  // A job has just come, and has seen it.
   }
 }
 

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <netinet/tcp.h>
 
+#include <map>
+#include <mutex>
 #include <random>
 
 #include "base/errors.h"
@@ -31,7 +33,13 @@ FileDescriptor tcp_socket() {
   return socket;
 }
 
-FileDescriptor listen_on(const std::string& host, PortRange ports) {
+namespace {
+
+std::mutex reservations_mutex;
+std::map<std::uint16_t, FileDescriptor> reservations;
+
+/// Empty if no port is free.
+FileDescriptor try_to_listen(const std::string& host, PortRange ports) {
   // Starting at a random port keeps the processes that share a range out of each other's way.
   const unsigned count = ports.last - ports.first + 1, start = std::random_device()() % count;
   for (unsigned tried = 0; tried < count; ++tried) {
@@ -45,8 +53,28 @@ FileDescriptor listen_on(const std::string& host, PortRange ports) {
     }
     if (errno != EADDRINUSE) throw_errno(fmt::format("cannot listen on {}:{}", host, port));
   }
+  return {};
+}
+
+}  // namespace
+
+FileDescriptor listen_on(const std::string& host, PortRange ports) {
+  if (ports.first != 0 && ports.first == ports.last) {
+    const std::scoped_lock lock(reservations_mutex);
+    if (auto reserved = reservations.extract(ports.first)) return std::move(reserved.mapped());
+  }
+  if (FileDescriptor socket = try_to_listen(host, ports)) return socket;
   throw WorldError(fmt::format("no port from {} to {} is free on {}; widen --ports", ports.first,
                                ports.last, host));
+}
+
+std::optional<std::uint16_t> reserve_port(const std::string& host, PortRange ports) {
+  FileDescriptor socket = try_to_listen(host, ports);
+  if (!socket) return std::nullopt;
+  const std::uint16_t port = port_of(socket);
+  const std::scoped_lock lock(reservations_mutex);
+  reservations[port] = std::move(socket);
+  return port;
 }
 
 std::uint16_t port_of(const FileDescriptor& socket) {

@@ -3,6 +3,8 @@
 
 #include <netinet/in.h>
 
+#include <optional>
+
 #include "base/address.h"
 #include "base/file.h"
 
@@ -15,6 +17,10 @@ FileDescriptor tcp_socket();
 
 /// A socket that listens on some port of the range. Throws a WorldError if none is free.
 FileDescriptor listen_on(const std::string& host, PortRange ports);
+
+/// Keeps some port of the range open until this process calls `listen_on` for just that port, so
+/// that it can first be written down. Nothing if none is free.
+std::optional<std::uint16_t> reserve_port(const std::string& host, PortRange ports);
 
 std::uint16_t port_of(const FileDescriptor& socket);
 

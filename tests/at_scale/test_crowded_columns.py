@@ -9,12 +9,12 @@ from support import events_in
 PROCESSES = 32
 
 
-def answer_of_an_even_run(tessel, matrix, text, regions="region Rays = [0..?]\nregion Cells = [0..?]\n"):
+def answer_of_an_even_run(tessel, matrix, text, regions="region Rays = [0..?]\nregion Cells = [0..?]\n", processes=PROCESSES):
     scipy.sparse.save_npz(tessel.directory / "A.npz", matrix, compressed=False)
     program = tessel.write(regions + text)
-    printed = tessel("run", program, "-n", PROCESSES, "--events", "events").stdout
+    printed = tessel("run", program, "-n", processes, "--events", "events").stdout
     end = events_in(tessel.directory / "events", "finished")[-1]
-    assert end["max_received_bytes"] < 6 * end["sent_bytes"] / PROCESSES
+    assert end["max_received_bytes"] < 4 * end["sent_bytes"] / processes
     return float(printed)
 
 
@@ -59,10 +59,10 @@ def test_products(tessel, shape, before):
 
 def test_a_histogram_for_each_column(tessel):
     random, rows = np.random.default_rng(1), np.repeat(np.arange(20_000), 20)
-    matrix = matrix_of(rows, random.integers(0, np.where(random.random(rows.size) < 0.9, 4000, 128_000)), (20_000, 128_000))
+    matrix = matrix_of(rows, random.integers(0, np.where(random.random(rows.size) < 0.9, 8000, 128_000)), (20_000, 128_000))
     total = answer_of_an_even_run(tessel, matrix, MATRIX + """var counts: [Cells] int[16]
         [c in Cells] counts = histogram(16, 0, 1)[r in Rays](A[r, c])
-        print sum[c in Cells](counts[c][8])""")
+        print sum[c in Cells](counts[c][8])""", processes=16)
     assert total == np.count_nonzero((matrix.data >= 0.5) & (matrix.data < 0.5625))
 
 

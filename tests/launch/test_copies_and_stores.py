@@ -84,6 +84,18 @@ def test_a_backup_is_exported_as_it_was(held, tessel):
     assert np.load(held.directory / "now/u.npy").tolist() == [saved] * 100
 
 
+@needs_namespaces
+def test_so_it_is_if_the_original_saves_in_the_default_scratch(held, tessel):
+    options = [*SIMULATED, "--archive", "job/archive", "--scratch", "var/tessel-0"]
+    (held.directory / "var/tessel-0").mkdir(parents=True, mode=0o700)
+    saved = stop_at(held, held.submit(*options), 20)
+    shutil.copytree(held.job, held.directory / "backup/job")
+    stop_at(held, held.submit(*options), saved + 10)
+    as_default = ["unshare", "-rm", "sh", "-ec", 'mount --bind var /var/tmp; exec "$@"', "-"]
+    tessel("export", "backup/job", "u", "--output", "now", prefix=as_default)
+    assert np.load(held.directory / "now/u.npy").tolist() == [saved] * 100
+
+
 def test_a_moved_project_is_exported_although_its_old_name_is_in_use(held, tessel):
     for folder in "run/data", "run/job":
         (held.directory / folder).mkdir(parents=True)

@@ -83,6 +83,8 @@ struct Whereabouts {
   std::atomic<std::int64_t> moment;  // Counts the steps that it has begun.
   std::atomic<std::uint32_t> step;
   std::atomic<SourceSpot> spot;  // The last statement of the user's own that it has come to.
+  std::atomic<int>
+      member_thread;  // The id of one that runs a member, and waits for no other. Or 0.
 };
 
 /// What a worker asks of whoever started it: the `tessel run` of a local job, or a node.

@@ -7,6 +7,7 @@
 #include "base/files/audience.h"
 #include "base/files/stage.h"
 #include "base/files/temporary.h"
+#include "base/sockets.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/submitter/sample.h"
 
@@ -17,9 +18,13 @@ namespace {
 /// The first of a range if possible, since nodes leave those alone.
 std::uint16_t new_port(const std::string& host, net::PortRange allowed) {
   for (std::uint16_t port = allowed.first; port < ports_for_nodes(allowed).first; ++port) {
-    if (net::reserve_if_free({host, port})) return port;
+    if (net::reserve_port(host, {port, port})) return port;
   }
-  return net::free_port(host, allowed);
+  // While no keeper has it, the kernel must not give it to an outgoing connection.
+  constexpr net::PortRange kBelowEphemeral{10000, 32000};
+  if (allowed.first == 0) allowed = kBelowEphemeral;
+  if (const auto port = net::reserve_port(host, allowed)) return *port;
+  return net::port_of(net::listen_on(host, allowed));  // That says that none is free.
 }
 
 /// Every other port from `first`, since the next may be for another purpose.
@@ -49,7 +54,7 @@ std::vector<std::uint16_t> lasting_ports(const Request& request, const std::stri
   if (port != 0 && is_allowed) {
     std::vector<std::uint16_t> ports = ports_from(port, allowed);
     const auto free = std::ranges::find_if(ports, [&](auto each) {
-      return net::reserve_if_free({host, each});
+      return net::reserve_port(host, {each, each}).has_value();
     });
     if (free != ports.end()) {
       std::rotate(ports.begin(), free, ports.end());

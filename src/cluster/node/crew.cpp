@@ -268,12 +268,17 @@ void Crew::watch_workers() {
   const std::int64_t reached = iteration();
   const bool gets_on = std::exchange(epoch_->iteration_at_look, reached) != reached;
   std::vector<int> pids, awaited;
+  std::map<int, int> members;
   for (int index = 0; index < count() && !gets_on; ++index) {
     pids.push_back(epoch_->workers->pids()[index]);
-    if (!epoch_->board->vitals(index).is_waiting()) awaited.push_back(pids.back());
+    const Board::Vitals& vitals = epoch_->board->vitals(index);
+    const int member = vitals.whereabouts.member_thread;
+    if (member != 0) members[pids.back()] = member;
+    if (member != 0 || !vitals.is_waiting()) awaited.push_back(pids.back());
   }
-  epoch_->blocked_s = kSecondsPerLook * std::max(epoch_->blockage.look(pids),
-                                                 epoch_->blockage.look_for_idlers(awaited));
+  epoch_->blocked_s =
+      kSecondsPerLook *
+      std::max(epoch_->blockage.look(pids), epoch_->blockage.look_for_idlers(awaited, members));
 }
 
 void Crew::watch_for_stalls() {

@@ -1,5 +1,8 @@
 #include "runtime/members/runner.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -33,9 +36,21 @@ struct Runner::Desk {
     post(std::current_exception());
   }
 
+  /// At any other time, a thread that makes no headway has hung.
+  void await_mail(std::unique_lock<std::mutex>& lock, const std::function<bool()>& has_come) {
+    show_thread(0);
+    has_mail.wait(lock, [&] { return is_closed || has_come(); });
+    thread_local const auto kOwnThread = int(::syscall(SYS_gettid));
+    show_thread(kOwnThread);
+  }
+
+  void show_thread(int id) const {
+    if (whereabouts != nullptr && !is_closed) whereabouts->member_thread = id;
+  }
+
   std::optional<Task> next_task() {
     std::unique_lock lock(mutex);
-    has_mail.wait(lock, [&] { return is_closed || !tasks.empty(); });
+    await_mail(lock, [&] { return !tasks.empty(); });
     if (is_closed) return std::nullopt;
     Task task = std::move(tasks.front());
     tasks.pop_front();
@@ -57,7 +72,7 @@ struct Runner::Desk {
   Reply ask(News request) {
     post(std::move(request));
     std::unique_lock lock(mutex);
-    has_mail.wait(lock, [&] { return is_closed || reply; });
+    await_mail(lock, [&] { return reply != nullptr; });
     if (!reply) throw WorldError("the job has ended");
     return std::move(*std::exchange(reply, nullptr));
   }
@@ -96,6 +111,7 @@ struct Runner::Desk {
   MemberJob::Setting setting;
   std::optional<transport::Tunnel::Mouth> mouth;
   std::function<void()> wake;
+  job::Whereabouts* whereabouts = nullptr;
   std::atomic<bool> is_computing = false, has_news = false;
 
   std::mutex mutex;
@@ -111,6 +127,7 @@ struct Runner::Desk {
 Runner::Runner(Worker& worker, std::uint32_t body, Teams teams)
     : tunnel_(tunnel_to_team(worker.team.endpoint(), teams)), desk_(std::make_shared<Desk>()) {
   desk_->setting = MemberJob::setting_for(worker, body, teams);
+  desk_->whereabouts = worker.host.whereabouts();
   desk_->mouth = tunnel_.open();
   desk_->wake = [&endpoint = worker.team.endpoint()] { endpoint.wake(endpoint.rank()); };
 }
@@ -118,6 +135,7 @@ Runner::Runner(Worker& worker, std::uint32_t body, Teams teams)
 Runner::~Runner() {
   if (!thread_.joinable()) return;
   std::unique_lock lock(desk_->mutex);
+  desk_->show_thread(0);
   desk_->is_closed = true;
   const bool is_busy = desk_->unfinished > 0;
   lock.unlock();

@@ -133,14 +133,14 @@ compiler::Exporter outline_of(const launch::Ledger& ledger, const Json& job) {
 
 launch::CopySearch search_for(const ExportOptions& options, const launch::Ledger& ledger,
                               const Json& job) {
-  launch::CopySearch search{
-      .tiles = job.at("tiles"),
-      .scratch = {fs::path(options.directory) / "scratch", default_scratch_path()},
-      .accepts_older = options.accept_older};
+  launch::CopySearch search{.tiles = job.at("tiles"),
+                            .scratch = {fs::path(options.directory) / "scratch"},
+                            .accepts_older = options.accept_older};
   if (options.is_for_report) search.most_bytes = 1'000'000'000;
   // A backup's machines and old places have the original's later saves.
   const bool is_backup = node::is_copy_of(*ledger.folder(), job.value("job", ""));
   search.asks_nodes = !is_backup;
+  if (!is_backup) search.scratch.push_back(default_scratch_path());
   const auto add = [&](std::vector<fs::path>& places, const std::string& path) {
     if (path.empty()) return;
     const std::string moved = launch::moved_along(ledger.directory(), job, path);

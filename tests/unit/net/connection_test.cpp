@@ -97,7 +97,8 @@ TEST_F(Network, GarbageAndSilenceDoNotKeepAFriendOut) {
 
 TEST_F(Network, APortWithNobodyThereClosesTheConnection) {
   std::string why;
-  const auto client = connect(loop, ours, {kLoopback, free_port(kLoopback, {})});
+  const std::uint16_t closed = port_of(listen_on(kLoopback, {10000, 32000}));
+  const auto client = connect(loop, ours, {kLoopback, closed});
   client->handle({.on_close = [&](const std::string& reason) { why = reason, loop.stop(); }});
   loop.run();
   EXPECT_THAT(why, testing::HasSubstr("refused"));

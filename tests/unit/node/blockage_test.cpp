@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "base/file.h"
@@ -104,6 +105,25 @@ TEST(Blockage, CountsAProcessThatOnlySpins) {
 
 TEST(Blockage, ButNotOneThatComputes) {
   EXPECT_LE(most_looks_at(count_on), int{SpinWatch::kMostStates});
+}
+
+TEST(Blockage, CountsAWorkingThreadThatSleepsWhileTheMainOneIsBusy) {
+  std::promise<int> id;
+  std::promise<void> end;
+  const std::jthread member([&] {
+    id.set_value(::gettid());
+    end.get_future().wait();
+  });
+  const int pids[] = {::getpid()};
+  const std::map<int, int> working{{pids[0], id.get_future().get()}};
+  Blockage blockage;
+  int looks = 0;
+  for (int more = 0; more < 20'000 && looks < 5; ++more) {
+    ::usleep(1000);
+    looks = blockage.look_for_idlers(pids, working);
+  }
+  end.set_value();
+  EXPECT_EQ(looks, 5);
 }
 
 TEST(Blockage, CutsNoWaitShort) {
