@@ -1,4 +1,4 @@
-"""Traffic that is known to crowd on one process. A control meets the same bound."""
+"""Traffic that is apt to crowd on one process."""
 
 import subprocess
 
@@ -9,14 +9,6 @@ from support import TESSEL, events_in
 
 class Crowded(Exception):
     """The only failure that is expected: a wrong answer is not."""
-
-
-def still_open(value, name):
-    return pytest.param(value, id="case", marks=pytest.mark.xfail(strict=True, raises=Crowded, reason=f"journal/bugs/{name}.md"))
-
-
-def control(value):
-    return pytest.param(value, id="control")
 
 
 def end_of(tessel, text, processes):
@@ -30,8 +22,8 @@ def demand_less(found, bound):
 
 
 @pytest.mark.parametrize("spelling", [
-    control(("[0..n] int", "[b in 0..n] counts += found[b]")),
-    still_open(("int[n]", "counts += found"), "each_sends_every_members_histogram_to_every_process")])
+    ("[0..n] int", "[b in 0..n] counts += found[b]"),
+    ("int[n]", "counts += found")])
 def test_full_histograms_that_members_add_up(tessel, spelling):
     total, end = end_of(tessel, f"""param n = 20_000
         var counts: {spelling[0]}
