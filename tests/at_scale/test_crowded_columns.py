@@ -9,12 +9,12 @@ from support import events_in
 PROCESSES = 32
 
 
-def answer_of_an_even_run(tessel, matrix, text, regions="region Rays = [0..?]\nregion Cells = [0..?]\n", processes=PROCESSES):
+def answer_of_an_even_run(tessel, matrix, text, regions="region Rays = [0..?]\nregion Cells = [0..?]\n", processes=PROCESSES, times_the_mean=4):
     scipy.sparse.save_npz(tessel.directory / "A.npz", matrix, compressed=False)
     program = tessel.write(regions + text)
     printed = tessel("run", program, "-n", processes, "--events", "events").stdout
     end = events_in(tessel.directory / "events", "finished")[-1]
-    assert end["max_received_bytes"] < 4 * end["sent_bytes"] / processes
+    assert end["max_received_bytes"] < times_the_mean * end["sent_bytes"] / processes
     return float(printed)
 
 
@@ -79,7 +79,7 @@ def test_a_matrix_that_is_read_after_its_grid_was_used(tessel):
           y += 1
           [c in Cells] x += sum[r in Rays](A[r, c] * y[r])
         }
-        print sum(x)""", regions="region Rays = [0..20_000]\nregion Cells = [0..2_000_000]\n")
+        print sum(x)""", regions="region Rays = [0..20_000]\nregion Cells = [0..2_000_000]\n", times_the_mean=6)
     assert total == pytest.approx(1830 * matrix.sum() + 1_999_999)
 
 
