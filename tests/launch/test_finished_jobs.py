@@ -447,3 +447,23 @@ def test_that_a_job_would_meet_its_own_result_goes_by_what_it_will_read(tessel, 
         assert run(tessel, "--input", name, "--output", name).stdout == f"{total}\n"
     (tmp_path / "b").rename(tmp_path / "c")
     assert "c/model.npy" in run(tessel, "--input", "c", "--output", "c", status=75).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/raised_solver_limit_on_one_machine_starts_over.md")
+def test_a_while_on_one_machine_goes_on_when_its_limit_is_raised(held):
+    held.write("tunable limit = 130\nvar u: [0..9] int\nvar k = 0\niterate while k < limit { u += 1 + held(k); k += 1 }\nprint max(u)")
+    run_and_kill(held, 1, *ONE_MACHINE)
+    held.allow()
+    held.submit(*ONE_MACHINE).wait()
+    assert "resumed from" in held.submit(*ONE_MACHINE, "--set=limit=140").wait().stderr
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/outputs_of_an_earlier_finish_pass_for_the_users.md")
+def test_outputs_that_are_put_back_to_an_earlier_finish_do_not_end_with_zero(tessel, tmp_path):
+    tessel.write('tunable limit = 3, most = 100\nvar u: [0..9] int\niterate k in 0..limit { u += 1; if k < 5 { write u to "{k}.npy" }; assert k < most }')
+    run(tessel, *SIMULATED, "--output=out")
+    backup = shutil.copytree(tmp_path / "out", tmp_path / "backup")
+    run(tessel, *SIMULATED, "--output=out", "--set=limit=120", status=1)
+    shutil.rmtree(tmp_path / "out")
+    backup.rename(tmp_path / "out")
+    assert run(tessel, *SIMULATED, "--output=out", "--set=most=120", status=None).returncode == 75

@@ -185,7 +185,7 @@ class TakingUp {
     for (std::size_t i = 0; i < changes.size(); ++i) {
       if (changes[i].applied) continue;
       changes[i].is_placed = std::exchange(knows_place, starts_over);
-      changes[i].place = {end.iterations, end.lines, finished_ ? 0 : job::Place::kMayBeEarly};
+      changes[i].place = end;
       record_change(book_, i, changes[i]);
     }
   }

@@ -139,8 +139,7 @@ bool Watcher::heed_notes() try {
 
 void Watcher::put_off_changes() {
   for (job::Change& change : job_.changes)
-    if (!change.is_placed)
-      change.place = job::Place{beyond_writes_, next_line_, change.place.early}.after(frontier_);
+    if (!change.is_placed) change.place = frontier_.after({beyond_writes_, next_line_});
 }
 
 void Watcher::attach() {
@@ -151,7 +150,7 @@ void Watcher::attach() {
                   Attach{diary_.latest(), logged_lines_,
                          look_.is_wanted || look_.is_under_way ? Consent{} : consent_,
                          look_.is_known ? std::optional(job_.archived) : std::nullopt,
-                         ++attachments_, job_.reception, job_.changes, has_worked_});
+                         ++attachments_, job_.reception, job_.changes});
   if (stopping_for_) messenger_.send(followed_.coordinator, Stop{});
 }
 

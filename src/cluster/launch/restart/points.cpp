@@ -90,9 +90,7 @@ RestartPoints::RestartPoints(const Request& request, const job::Job& job, LocalO
     inputs_ = node::InputList(job_folder_).read();
   if (!request.tunables.empty()) {
     changes_ =
-        life::place_changes(node::book_in(job_folder_), job::Place{.early = job::Place::kMayBeEarly}
-                                                            .after(frontier_.place())
-                                                            .from(latest_.id.point()));
+        life::place_changes(node::book_in(job_folder_), frontier_.place().from(latest_.id.point()));
     saved_outputs_.emplace(attic_, outputs_.publisher(), frontier_);
   }
   epoch_ = {latest_.id.epoch.number + 1};

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/sealed.h"
 #include "cluster/life/refusal.h"
 #include "cluster/simulator/histories/fake_run.h"
 
@@ -224,7 +225,11 @@ class Story {
     // A count gives away only outputs that are behind, and only in the directory's own past.
     const bool are_parted = ((parts & kDirectory) != 0) != ((parts & kOutputs) != 0);
     const std::vector<std::string>& then = backup.directory.published;
-    const std::vector<std::string>& now = project_.directory.published;
+    std::vector<std::string> now = project_.directory.published;
+    if (const auto record = decode_sealed<life::SavedOutputs::Record>(
+            project_.directory.attics_record.value_or("")))
+      now.resize(std::min<std::size_t>(now.size(),
+                                       record->logged_entries));  // The rest will be taken back.
     const bool is_behind = !then.empty() && !now.empty() && then.front() == now.front() &&
                            std::ranges::count(then, now.back()) == 0;
     historian_.may_pass_for_the_users |=
