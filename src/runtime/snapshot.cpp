@@ -27,8 +27,9 @@ enum Key : std::uint64_t {
 };
 /// The pages of the list of writes, beyond any array's keys.
 constexpr std::uint64_t kFirstPageKey = std::uint64_t{1} << 62;
-/// The full pages of the list of inputs have the keys up to twice this.
-constexpr std::uint64_t kFirstPageOfInputs = std::uint64_t{1} << 60;
+/// The full pages of the list of inputs have the keys up to twice this. Then come those of an
+/// `each` (saved_loop.cpp), and then those of saved_forms.cpp.
+constexpr std::uint64_t kFirstPageOfInputs = std::uint64_t{1} << 58;
 
 std::uint64_t first_key_of(const Instance& instance) {
   return (instance.serial + 1) * kKeysOfAnArray;
