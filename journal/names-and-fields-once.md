@@ -52,3 +52,8 @@ Two generators were added to `tests/random/same_meaning.py`.
 | A formula of an index, in closures and functions: of 1,800 | 163 | 0 |
 
 Of the second kind, 416 that had been refused or had failed are now right.
+
+10,000 seeds of each of the four generators then found [one bug](bugs/number_in_a_tuple_stretches_a_field.md), in six programs. Checks by other means found six more, most of them made by this change:
+[a default that calls a parameter](bugs/default_that_calls_a_parameter_is_refused.md), [a tuple's type](bugs/tuple_parameters_type_takes_a_global.md), [weights of two ranks](bugs/weights_beside_fields_of_two_ranks_are_refused.md),
+[a helper without the index](bugs/helper_in_a_tied_function_gives_every_field.md), [a shared dimension](bugs/total_of_one_side_sees_one_field.md) and [a named record](bugs/function_of_a_named_records_index_mixes_fields.md).
+So equal plans for existing programs proved less than they seemed to. After those fixes, no spelling of 10,000 fresh programs differs: 2,500 of each kind, from seed 700000.

@@ -236,3 +236,15 @@ print totals(Models(1, 10)).vp[0, 0]
 )
 def test_an_index_that_the_fields_share_belongs_to_none(tessel, statement, total):
     assert printed(tessel, SIDES.replace("STATEMENT", statement), "--interpret") == total
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/tuple_beside_a_field_in_a_function_is_refused.md")
+@pytest.mark.parametrize(
+    "text",
+    [
+        generic("fn weigh(k: int) = x[k] * (1, 2); [i in R] y = weigh(i)"),
+        "record Two { vp: [X, Z] f64, vs: [X] f64 }\nlet both = (0, m.vs) * Two(1, 2)\nprint both.vs",
+    ],
+)
+def test_these_tuples_too_are_shared_out(tessel, text):
+    assert printed(tessel, HEAD + text, "--interpret") == "[200 400]"
