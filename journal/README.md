@@ -24,6 +24,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Solvers](solvers.md) | LSMR, GMRES, L-BFGS and preconditioners, all in Tessel |
 | [Finding bad values](finding-bad-values.md) | `--trap-nan` and `print` for each element are reductions before the statement |
 | [What a record means](what-a-record-means.md) | Each rule for tuples and records has one place, and what could mean two things is refused |
+| [Names and fields, once](names-and-fields-once.md) | Names are resolved to ids once. A formula is typed once, and then expanded for each field |
 
 ## The compiler
 | Entry | Outcome |
@@ -56,6 +57,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | Entry | Outcome |
 |---|---|
 | Sparse [formats](sparse-formats.md), [placement](sparse-placement.md), [planning](sparse-planning.md), [exchange](sparse-exchange.md) and [queries](sparse-queries.md) | Counts choose the storage, never timings. *The kernels, the exchange and the rules for what is sparse are overturned* |
+| [Crowded owners](crowded-owners.md) | A side is cut by its slots, and a crowded owner gets deputies: 2 to 5 times the mean, for 16 |
 | [Generated sparse kernels](generated-sparse-kernels.md) | One loop nest for any types, reduction or mask |
 | [The fused normal product](fused-normal-product.md) | One kernel uses each row for both `A` and its transpose, and the sums are sent at once |
 | [Blocks sized by their nonzeros](fine-blocks.md) | Reading `A` once gained nothing until the blocks were small. Also, taking blocks from late workers |
@@ -185,5 +187,8 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Checking the promises](checking-the-promises.md) | A check that was written from the documents alone, and what it found that the protocol's own tests had missed |
 | [The bugs, by cause](bugs/README.md) | One file for each, and why the old tests missed each kind |
 | [The size of the source](the-size-of-the-source.md) | It was not to grow, and grew by over a quarter. The design's counts, and a newcomer's trial |
-| [Loosened fault tests](loosened-fault-tests.md) | Of eleven, most are put back or replaced, and two were not reached |
+| [Loosened fault tests](loosened-fault-tests.md) | Of eleven, most are put back or replaced, and each of the others has its reason |
 | [Searching 0.2.0, and its fixes](searching-0.2.0.md) | Checks of fixes found more bugs than the searches of the release did |
+| [Searching the restructured code](searching-the-restructured-code.md) | The searches were not dry, and checks of fixes again found as many |
+| Leads about [the language](leads-about-the-language.md) and [stored jobs](leads-on-stored-jobs.md) | Each suspicion, with its verdict |
+| [Fuzzing the readers](fuzzing-the-readers.md) | Our own parsers, under ASan and UBSan |

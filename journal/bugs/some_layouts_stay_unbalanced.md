@@ -3,6 +3,7 @@
 | Shows | Cause | Test |
 |---|---|---|
 | At 64,000 tiles, the one under the busiest station [sends 12 times the mean](../../docs/scaling.md#how-a-grid-is-shared-out) | Cuts even out work, and not bytes | `test_the_tile_under_the_busiest_station_sends_about_its_share` in `tests/at_scale/test_open_crowding.py`, expected to fail: 2.5 times at 8,192 tiles |
+| A wide crowd of columns, each shared by few tiles, loads one process if the matrix cannot choose the cuts | [Deputies](../crowded-owners.md) would spare it nothing | None |
 | A scatter such as `f[4 * e + i] += ...` sends a message between every pair of processes | It is [a general sum by key](../twenty-new-programs.md) | None: no event counts messages |
 
 **Not fixed,** and not attempted. The answers are right.
