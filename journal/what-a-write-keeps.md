@@ -28,11 +28,9 @@ Checks of that fix found four losses and three false refusals, and each repair o
 
 The job, each member and the interpreter put intakes into their [table of writes](one-table-of-writes.md), and a checkpoint holds them. One function judges a write by them, and needs no file. Only a table's columns are still judged from its text, which is being copied anyway.
 
-A filter's rows count as read if one reading took them all, or if the counts of several filters add up to exactly the whole. Filters that overlap could add up by chance; the array must then also have as many rows as the table.
+A filter's rows count as read only if one reading took them all. [Adding up the counts of several filters](bugs/two_columns_by_one_filter_pass_for_all_rows.md) was tried, and lost data.
 
 A dataset that is read through an external link is entered under its own file. The sources of a virtual dataset are not.
-
-A review of this change found that SEG-Y's `:headers` counted as records whose fields a write would lose, so that a sound update was refused. Only `.npy` and HDF5 report fields.
 
 `tests/files/test_random_updates.py` makes histories of readings and writes, and demands a refusal exactly where something would be lost. Eight of its nine cases fail on the first guard.
 

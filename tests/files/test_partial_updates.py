@@ -167,3 +167,9 @@ def test_a_window_that_was_read_through_an_external_link_does_not_crop_its_datas
         line["speed"], survey["line7"] = np.arange(6.0), h5py.ExternalLink("line.h5", "/speed")
     program = tessel.write('input t: [0..2] f64 from "all.h5:line7" at 1\nwrite t to "line.h5:speed"')
     assert "would be lost" in tessel("run", program, *way, status=1).stderr
+
+
+def test_two_readings_of_half_the_rows_are_not_one_of_all(tessel):
+    tessel.write("phase,time\n1,2.5\n2,4.5\n", "t.csv")
+    text = 'input a: [0..1] f64 from "t.csv:time,phase=1"\ninput b: [0..1] int from "t.csv:phase,phase=1"\nvar t: [0..2] (phase: int, time: f64)\nwrite t to "t.csv"'
+    assert "would be lost" in tessel("run", tessel.write(text), "--interpret", status=1).stderr

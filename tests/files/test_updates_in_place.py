@@ -349,7 +349,38 @@ def test_an_enumeration_keeps_its_names(tmp_path, base):
 
 def test_a_dataset_that_could_grow_still_can(tmp_path):
     with h5py.File(path := tmp_path / "m.h5", "w") as file:
-        file.create_dataset("log", data=np.ones((2, 2)), maxshape=(None, 2), compression="gzip")
+        file.create_dataset("log", data=np.ones((2, 2)), maxshape=(None, 2), compression="gzip", fillvalue=-9)
     put(f"{path}:log", np.eye(3))
     with h5py.File(path) as file:
-        assert file["log"].maxshape == (None, 3) and np.array_equal(file["log"], np.eye(3))
+        assert file["log"].maxshape == (None, 3) and file["log"].fillvalue == -9 and np.array_equal(file["log"], np.eye(3))
+
+
+def test_an_enumeration_grows_along_its_unlimited_dimension(tmp_path):
+    with netCDF4.Dataset(path := tmp_path / "m.nc", "w") as file:
+        file.createDimension("depth", None)
+        file.createVariable("facies", file.createEnumType("u1", "rock", {"sand": 0, "shale": 1, "none": 9}), ["depth"], fill_value=9)
+    put(f"{path}:facies", [1, 0, 1], "i32")
+    with netCDF4.Dataset(path) as file:
+        assert file["facies"][:].tolist() == [1, 0, 1]
+
+
+def test_stored_numbers_keep_their_type_and_so_their_values(tessel, tmp_path):
+    target = variable_in(tmp_path / "m.nc", "i2", [1, 56], scale_factor=np.float32(0.1), add_offset=np.float32(3.3))
+    look = 'read d from "m.nc:v"\nprint "{d[1]:.15}"\n'
+    program = tessel.write(f'var d: [0..2] f64\n{look}input v: [0..2] int from "m.nc:v,stored"\nwrite v to "m.nc:v,stored"\n{look}')
+    assert len({line for _ in range(2) for line in tessel("run", program, "--interpret").stdout.split()}) == 1
+    assert "no room for 40000" in refusal_of(target + ",stored", [1, 40000], "i32")
+
+
+@pytest.mark.parametrize("way", ["-n", "--simulate-machines"])
+def test_a_finished_job_knows_its_datasets_as_they_are_merged(tessel, tmp_path, way):
+    variable_in(tmp_path / "a.nc", "f8", [0, 1], fill=-9)
+    variable_in(tmp_path / "b.nc", "i2", [0, 1], scale_factor=0.5)
+    with h5py.File(tmp_path / "c.h5", "w") as file:
+        file.create_dataset("v", data=[0, 1], dtype=h5py.enum_dtype({"sand": 0, "shale": 1}, "i1"))
+    updates = ("a", "f64", "a.nc:v"), ("b", "int", "b.nc:v,stored"), ("c", "i32", "c.h5:v")
+    program = tessel.write("".join(f'input {name}: [0..2] {kind} from "{path}"\nwrite 1 - {name} to "{path}"\n' for name, kind, path in updates))
+    for _ in range(2):
+        tessel("run", program, way, 2, "--job", "job")
+        with h5py.File(tmp_path / "c.h5") as file:
+            assert file["v"][:].tolist() == [1, 0]

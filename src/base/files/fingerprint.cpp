@@ -174,14 +174,6 @@ std::uint64_t hash_share(const job::Input& input, const std::string& path,
                               to_string(Location{input.path, input.dataset}), problem.what()));
 }
 
-std::optional<std::uint64_t> hash_of_dataset(const std::string& path,
-                                             const std::string& dataset) try {
-  if (stamp_of(path).value == 0) return std::nullopt;
-  return hash_hdf5_values({path, dataset}, {}, /*as_written=*/true);
-} catch (const Malformed&) {
-  return std::nullopt;
-}
-
 std::vector<std::string> linked_files(const Location& location) try {
   if (!status_if_present(location.path) || format_of_input(location) != Format::hdf5) return {};
   return place_of_dataset(location).linked_files;
@@ -225,8 +217,10 @@ std::uint64_t hash_now(const job::Output& write, const std::string& path) {
   for (int tries_left = 2;; --tries_left) {
     try {
       if (write.dataset.empty()) return hash_of(path);
-      if (!write.is_in_pieces) return hash_of_dataset(path, write.dataset).value_or(0);
-      return stamp_of(path).value == 0 ? 0 : hash_of_sources({path, write.dataset});
+      if (stamp_of(path).value == 0) return 0;
+      return write.is_in_pieces
+                 ? hash_of_sources({path, write.dataset})
+                 : hash_as_staged({path, write.dataset}, is_netcdf({path}), {}, write.hash);
     } catch (const Malformed&) {
       return 0;
     } catch (const WorldError&) {

@@ -74,9 +74,6 @@ inline std::uint64_t join_shares(const job::Input& input, std::uint64_t a, std::
   return input.kind == job::Input::Kind::members ? a ^ b : a + b;
 }
 
-/// Of an HDF5 dataset's shape and values. Nothing if they cannot all be read.
-std::optional<std::uint64_t> hash_of_dataset(const std::string& path, const std::string& dataset);
-
 /// The other files in which an HDF5 dataset's values may lie: behind an external link, as the
 /// sources of a virtual dataset, or as external storage. None if it cannot be opened.
 std::vector<std::string> linked_files(const Location& location);

@@ -18,9 +18,13 @@ struct DatasetPlace {
 };
 DatasetPlace place_of_dataset(const Location& location);
 
-/// As `hash_share`, of the dataset's shape and values. A NetCDF variable gets longer with its
-/// neighbours, but not `as_written`.
-std::uint64_t hash_hdf5_values(const Location& location, Share share, bool as_written = false);
+/// As `hash_share`, of the dataset's shape and values.
+std::uint64_t hash_hdf5_values(const Location& location, Share share);
+/// The same for an output, as it was when it was staged. Merging may have given it other marks,
+/// longer neighbours or other integers. Their type is taken to be the one that gives `expected`.
+/// `is_netcdf` goes by the output's name.
+std::uint64_t hash_as_staged(const Location& location, bool is_netcdf, Share share,
+                             std::uint64_t expected = 0);
 
 /// The files that the virtual datasets in these files name, as they name them. A file that is not
 /// HDF5 names none.

@@ -201,6 +201,7 @@ Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack, bool as_written)
   } catch (const Malformed&) {
     if (unpack) throw;
   }
+  if (packing_ && has_attribute(stored_.id(), kUnpacksAsSingle)) packing_->is_single = true;
   unpacks_ = unpack && packing_;
   if (unpacks_) element_ = packing_->unpacked_element();
 }

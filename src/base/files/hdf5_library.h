@@ -42,7 +42,8 @@ namespace tessel::files {
   X(H5Tget_nmembers) X(H5Tget_sign) X(H5Tget_size) X(H5Tget_super) X(H5Tinsert)                    \
   X(H5Tis_variable_str) X(H5Tset_size) X(H5Zfilter_avail) X(H5Zregister) X(H5allocate_memory)      \
   X(H5Tset_norm) X(H5Tcommit2) X(H5Pset_type_conv_cb) X(H5Literate) X(H5free_memory) X(H5open)     \
-  X(H5Iget_name) X(H5Lget_val) X(H5Tget_member_value) X(H5Tvlen_create)
+  X(H5Dset_extent) X(H5Tget_order) X(H5Iget_name)                                                  \
+  X(H5Lget_val) X(H5Tget_member_value) X(H5Tvlen_create)
 #define TESSEL_HDF5_CONSTANTS(X)                                                                   \
   X(H5P_CLS_DATASET_ACCESS_ID_g) X(H5P_CLS_DATASET_CREATE_ID_g) X(H5P_CLS_FILE_ACCESS_ID_g)        \
   X(H5P_CLS_FILE_CREATE_ID_g) X(H5P_CLS_LINK_CREATE_ID_g) X(H5T_C_S1_g) X(H5T_IEEE_F32LE_g)        \

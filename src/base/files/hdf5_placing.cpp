@@ -8,7 +8,7 @@
 
 #include "base/errors.h"
 #include "base/files/hdf5.h"
-#include "base/files/hdf5_enums.h"
+#include "base/files/hdf5_codes.h"
 #include "base/files/hdf5_gate.h"
 #include "base/files/hdf5_objects.h"
 #include "base/files/hdf5_pieces.h"
@@ -158,8 +158,8 @@ class Placing {
   std::optional<std::int64_t> run() {
     if (std::optional<Hdf5Id> old = find_old()) {
       if (!has_no_other_name(*old)) return fill(leave_to_other_names(std::move(*old)));
-      if (names_its_values(Hdf5Id(hdf5().H5Dget_type(*old)))) {
-        write_named_values(*old, request_);
+      if (holds_codes(*old)) {
+        write_codes(*old, request_);
         return std::nullopt;
       }
       const Hdf5Id space(hdf5().H5Dget_space(*old));
@@ -191,6 +191,13 @@ class Placing {
       throw Malformed(
           fmt::format("expected {} to be a dataset, but found a group or a broken link", name_));
     return old;
+  }
+
+  bool holds_codes(hid_t old) const {
+    const Hdf5Id type(hdf5().H5Dget_type(old));
+    return names_its_values(type) ||
+           (request_.is_stored && request_.is_netcdf && hdf5().H5Tget_class(type) == H5T_INTEGER &&
+            packing_of(old).value_or(NetcdfPacking()).is_scaled());
   }
 
   bool has_no_other_name(hid_t old) const {
@@ -258,6 +265,9 @@ class Placing {
     hsize_t chunk[H5S_MAX_RANK];
     const auto rank = hdf5_check(h5.H5Pget_chunk(old, H5S_MAX_RANK, chunk), "chunks");
     hdf5_check(h5.H5Pset_chunk(creation_, int(rank), chunk), "chunks");
+    if (Bytes fill(h5.H5Tget_size(type_)); !request_.is_netcdf && has_fill_value(old) &&
+                                           h5.H5Pget_fill_value(old, type_, fill.data()) >= 0)
+      h5.H5Pset_fill_value(creation_, type_, fill.data());
     for (int i = 0; i < h5.H5Pget_nfilters(old); ++i) {
       unsigned flags = 0, level = 0;
       std::size_t count = 1;
@@ -399,6 +409,8 @@ void mark_like(const PlaceDataset& draft, const std::string& old_path) {
   Hdf5Id file = open_for_adding(draft.draft);
   if (const std::optional<Hdf5Id> dataset = find_dataset(file, draft.name)) {
     prepare_for_values(*dataset, *old, draft, packed_type(draft.item));
+    if (draft.is_stored && packing_of(*old).value_or(NetcdfPacking()).is_single)
+      write_text(*dataset, kUnpacksAsSingle, "true");
     if (is_made_as_netcdf(*old)) write_text(file, "_NCProperties", "version=2");
   }
   hdf5_check(hdf5().H5Fclose(file.release()), "to write the file");

@@ -39,20 +39,31 @@ class Hdf5Source : public BufferedSource {
     refuse_unpacked(inexact);
   }
 
+  void drop_marks(bool is_netcdf) {
+    if (!packing_.empty()) packing_ = is_netcdf ? NetcdfPacking().describe() : "";
+  }
+
   /// Hashes only the elements' numbers, since the library gives text as pointers.
-  std::uint64_t hash_values(Share share) {
+  std::uint64_t hash_values(Share share, const std::optional<Type>& as = {}) {
+    const Element hashed = as ? element_of(*as) : element;
+    const std::optional<Converter> widen =
+        as ? std::optional(Converter(element, *as)) : std::nullopt;
     const std::int64_t count = volume(shape);
     const std::int64_t step =
-        std::max<std::int64_t>(1, kBufferBytes / std::max<std::size_t>(element.bytes, 1));
+        std::max<std::int64_t>(1, kBufferBytes / std::max<std::size_t>(hashed.bytes, 1));
     encoding::Writer header;
-    header(shape, element, packing_);
+    header(shape, hashed, packing_);
     std::uint64_t sum = share.index == 0 ? hash_text(header.bytes) : 0;
     const std::int64_t chunks = (count + step - 1) / step;
     for (std::int64_t i = share.begin(chunks); i < share.end(chunks); ++i) {
       Hasher hasher(i);
       for (const Box& box : boxes_of_run(shape, i * step, std::min(step, count - i * step))) {
         const std::string_view stored = bytes_of(box);
-        if (!element.is_record()) hasher.add(stored);
+        std::string wide(widen ? volume(box.count) * hashed.bytes : 0, '\0');
+        if (widen)
+          widen->convert(std::as_bytes(std::span(stored)).data(),
+                         std::as_writable_bytes(std::span(wide)).data(), volume(box.count));
+        if (!element.is_record()) hasher.add(widen ? wide : stored);
         for (std::size_t at = 0; element.is_record() && at < stored.size(); at += element.bytes)
           for (const Element::Field& field : element.fields)
             hasher.add(stored.substr(at + field.offset, field.number.bytes));
@@ -137,8 +148,25 @@ std::vector<std::string> aliases_among(const Location& location,
   return {};
 }
 
-std::uint64_t hash_hdf5_values(const Location& location, Share share, bool as_written) {
-  return Hdf5Source(location, /*unpack=*/false, as_written).hash_values(share);
+std::uint64_t hash_hdf5_values(const Location& location, Share share) {
+  return Hdf5Source(location, /*unpack=*/false).hash_values(share);
+}
+
+std::uint64_t hash_as_staged(const Location& location, bool is_netcdf, Share share,
+                             std::uint64_t expected) {
+  Hdf5Source source(location, /*unpack=*/false, /*as_written=*/true);
+  source.drop_marks(is_netcdf);
+  const std::uint64_t hash = source.hash_values(share);
+  if (expected == 0 || hash == expected || source.element.is_record()) return hash;
+  const Number::Kind kind = source.element.fields[0].number.kind;
+  if (kind != Number::Kind::integer && kind != Number::Kind::natural) return hash;
+  try {
+    for (const Type::Kind staged : {Type::Kind::i64, Type::Kind::i32})
+      if (source.hash_values(share, Type{staged}) == expected) return expected;
+  } catch (const Inexact&) {
+    // So they were not of that type.
+  }
+  return hash;
 }
 
 }  // namespace tessel::files

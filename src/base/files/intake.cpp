@@ -42,7 +42,6 @@ Intake intake_of(const Source& source, const Location& location, const Declared&
       source.linked_file.substr(source.linked_file.starts_with(folder) ? folder.size() : 0);
   if (whole != array.shape) intake.part = Intake::Part::window;
   if (source.rows_left_out > 0 && !whole.empty()) {
-    intake.rows = intake.part == Intake::Part::all ? whole[0] : 0;
     intake.part = Intake::Part::chosen;
     intake.whole[0] += source.rows_left_out;
   }

@@ -34,8 +34,7 @@ struct Intake {
   std::string options;      // In any other format, what followed the path's colon.
   bool is_own = false;      // The program had written what it read.
   Part part = Part::all;
-  Shape whole;            // The shape that the array would have had with all of the file.
-  std::int64_t rows = 0;  // How many were chosen.
+  Shape whole;  // The shape that the array would have had with all of the file.
   /// As declared, except that a tuple which was filled from records has their names.
   Type element;
   bool is_by_place = false;  // It was such a tuple.
@@ -43,8 +42,8 @@ struct Intake {
   std::vector<std::string> fields;
 
   bool operator==(const Intake&) const = default;
-  TESSEL_FIELDS(format, dataset, linked_file, options, is_own, part, whole, rows, element,
-                is_by_place, fields)
+  TESSEL_FIELDS(format, dataset, linked_file, options, is_own, part, whole, element, is_by_place,
+                fields)
 };
 using Intakes = std::vector<Intake>;
 

@@ -14,4 +14,7 @@ void prepare_for_values(hid_t variable, hid_t old, const PlaceDataset& request, 
 /// Has a new variable filled, where it grows, as the NetCDF library would fill `old`.
 void set_netcdf_fill(hid_t creation, std::optional<hid_t> old, hid_t type);
 
+/// The attribute of a staged variable whose integers will be shorter in its file.
+constexpr char kUnpacksAsSingle[] = "unpacks_as_single";
+
 }  // namespace tessel::files

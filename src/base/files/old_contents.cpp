@@ -66,18 +66,6 @@ bool has_room_for(const Declared& array, const Intake& intake) {
   return numbers(array.shape, array.element) >= numbers(intake.whole, intake.element);
 }
 
-/// Whether one reading took all the rows among which `choice` chose, or several shared them out.
-bool were_all_read(const Intake& choice, const Intakes& intakes) {
-  std::map<std::string, std::int64_t> chosen;  // By the options.
-  for (const Intake& intake : intakes) {
-    if (intake.part == Intake::Part::all) return true;
-    if (intake.is_own == choice.is_own) chosen[intake.options] = intake.rows;
-  }
-  std::int64_t rows = 0;
-  for (const auto& [options, count] : chosen) rows += count;
-  return rows == choice.whole[0];
-}
-
 }  // namespace
 
 std::optional<InputFile> open_old(const Location& old, std::int64_t least_bytes) {
@@ -116,14 +104,14 @@ void expect_no_other_arrays(const Location& output, const Location& old) {
 }
 
 Type expect_whole_update(const Location& output, const Declared& array, const Intakes& intakes) {
+  const bool was_read_whole = std::ranges::count(intakes, Intake::Part::all, &Intake::part) > 0;
   Type element = array.element;
   for (const Intake& intake : intakes)
     if (intake.is_by_place) element = named_like(element, intake.element);
   for (const Intake& intake : intakes) {
     if (!intake.is_own && !has_fields(element, intake.fields)) refuse_to_lose(output, "columns");
     if (intake.part == Intake::Part::all) continue;
-    if (!has_room_for(array, intake) ||
-        (intake.part == Intake::Part::chosen && !were_all_read(intake, intakes)))
+    if (!has_room_for(array, intake) || (intake.part == Intake::Part::chosen && !was_read_whole))
       refuse_to_lose(output, intake.format == Format::table ? "rows"
                              : intake.format == Format::raw ? "bytes"
                                                             : "elements");

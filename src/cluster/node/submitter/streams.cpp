@@ -64,6 +64,7 @@ std::unique_ptr<job::OutputStream> stream_over(std::unique_ptr<Call> call) {
 ArrivingFile::ArrivingFile(const std::string& path, const Heading& heading)
     : draft_(path, {.shown = heading.file.path}),
       dataset_(heading.location.dataset),
+      is_netcdf_(files::is_netcdf({path})),
       bytes_(heading.file.bytes) {
   fallocate(draft_.file().get(), 0, 0, bytes_);  // Only a hint.
 }
@@ -90,7 +91,7 @@ std::uint64_t ArrivingFile::finish() {
   if (arrived_ != bytes_) throw WorldError("not all of it has arrived");
   const auto hash_share = [this](files::Share share) {
     if (dataset_.empty()) return files::hash_share(draft_.path(), share);
-    return files::hash_hdf5_values({draft_.path(), dataset_}, share, /*as_written=*/true);
+    return files::hash_as_staged({draft_.path(), dataset_}, is_netcdf_, share);
   };
   const std::uint64_t hash = in_shares(bytes_, hash_share, std::plus());
   draft_.file().sync();  // Only this descriptor is sure to hear of a write that has failed.

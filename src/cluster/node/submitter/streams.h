@@ -25,6 +25,7 @@ class ArrivingFile {
  private:
   files::Temporary draft_;
   std::string dataset_;
+  bool is_netcdf_;
   std::int64_t bytes_;
   std::atomic<std::int64_t> arrived_ = 0;
 };

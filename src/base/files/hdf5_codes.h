@@ -1,4 +1,5 @@
-// Datasets whose type gives names to their values. This belongs in a Sandbox.
+// Datasets whose integers are codes, and mean something only in their own type: enumerations, and
+// the stored numbers of a packed NetCDF variable. This belongs in a Sandbox.
 #pragma once
 
 #include "base/files/hdf5_library.h"
@@ -10,7 +11,7 @@ namespace tessel::files {
 bool names_its_values(hid_t type);
 
 /// Stores the request's values in such a dataset as it is. Throws Malformed unless they are
-/// integers in its shape, and each has a name.
-void write_named_values(hid_t dataset, const PlaceDataset& request);
+/// integers that it has, in a shape that it has or can grow to.
+void write_codes(hid_t dataset, const PlaceDataset& request);
 
 }  // namespace tessel::files
