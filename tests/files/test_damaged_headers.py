@@ -27,3 +27,8 @@ def test_a_matlab_variable_has_the_numbers_that_its_header_says(tmp_path, name, 
 def test_a_miniseed_record_neither_gains_nor_loses_samples(tmp_path, at, byte):
     last = record(1, 100)
     assert "damaged" in refusal(saved(tmp_path, [record(0), last[:at] + bytes([byte]) + last[at + 1:], bytes(128)]), [None])
+
+
+def test_no_room_is_made_for_a_name_that_the_file_cannot_hold(tmp_path):
+    (tmp_path / "a.mat").write_bytes(np.array([0, 1, 1, 0, 2**28, 0, 0], "<i4").tobytes())
+    assert "a whole MATLAB 4 file" in refusal(tmp_path / "a.mat", [1])  # And not in matio's words.

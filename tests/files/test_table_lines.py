@@ -118,6 +118,8 @@ NAMED = {
     "a title that ends in a unit": ("Travel times in seconds\ndist P S\n1 5 9\n", "P", [5]),
     "subtotals": ("day,station,t\nMon,A,1\nMon,B,2\nMon,Total,3\nTue,A,1\nTue,B,5\nTue,Total,6\n", "t", "line 4"),
     "pandas's header of two levels": (",t,t\n,mean,std\nstation,,\nA,1.5,2\n", "mean", "line 3"),
+    "a column of units, and no values": ("t,unit\n,mm\n,mm\n", "t", [NAN, NAN]),
+    "stations like a unit and a margin": ("station,t\nSEC,\n1001,2\nALL,3\n", "t", [NAN, 2, 3]),
     "rules": ("======\nz   t\n---- ----\n1   2\n======\n", "t", [2]),
     "Markdown": ("| z | t |\n|---|--:|\n| 1 | 2 |\n", "t", [2]),
     "units with dashes": ("station,event,t\n-,-,s\nA,1,2\n", "event", [1]),

@@ -21,6 +21,10 @@ std::vector<Decoded> decode_matlab(const FileDescriptor& file, const Location& l
 /// Empty if the file's variable at that place, counting from 0, is not sparse.
 std::vector<Decoded> decode_matlab_4_matrix(const FileDescriptor& file, std::size_t place);
 
+/// Throws Malformed unless each variable lies within the file. matio would first make room for a
+/// name of any length.
+void expect_whole_matlab_4(const FileDescriptor& file);
+
 /// Version 7.3 is HDF5.
 struct MatlabVariable {
   std::string dataset;  // Or the group of a sparse matrix's datasets.

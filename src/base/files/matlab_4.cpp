@@ -1,4 +1,4 @@
-// `decode_matlab_4_matrix` of matlab.h.
+// What matlab.h has for version 4.
 //
 // Each variable has five 32-bit words, its name, and its numbers column by column. The words are
 // its type, rows, columns, whether it is complex, and the length of the name. The type's decimal
@@ -56,6 +56,11 @@ Decoded list_of(const std::vector<T>& items, Number number) {
 }
 
 }  // namespace
+
+void expect_whole_matlab_4(const FileDescriptor& file) {
+  constexpr std::int64_t kHeaderBytes = 20;
+  for (std::int64_t at = 0; at + kHeaderBytes <= file.size();) at = variable_at(file, at).end;
+}
 
 std::vector<Decoded> decode_matlab_4_matrix(const FileDescriptor& file, std::size_t place) {
   Variable list;

@@ -211,6 +211,9 @@ std::vector<Decoded> decode_matlab(const FileDescriptor& file, const Location& l
   TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_VarGetStructFieldByName);
   TESSEL_LOAD(TESSEL_MATIO_SONAME, Mat_VarFree);
   Mat_LogInitFunc("tessel", note_complaint);
+  std::string order(2, 0);  // Version 4 has no such mark.
+  if (file.size() >= 128) file.read_at(126, std::as_writable_bytes(std::span(order)));
+  if (order != "IM" && order != "MI") expect_whole_matlab_4(file);
   mat_t* const opened = Mat_Open(path_to(file).c_str(), MAT_ACC_RDONLY);
   if (!opened) refuse_damage();
   std::vector<std::string> names;

@@ -237,9 +237,13 @@ bool is_line_of_units(const Reading& reading, std::string_view line) {
     if (reading.held[i].text) {
       if (!is_unit_or_none(cell) && !starts_small && cell.find("YY") == kNone) return false;
     } else if (is_unit(cell)) {
-      // A column that is empty so far may be one of remarks or flags.
-      has_unit = has_unit || reading.held[i].numbers || reading.reads_text(cells) ||
-                 (starts_small && cell.size() > 1 && std::ranges::all_of(cells, is_unit_or_none));
+      // A column that is empty so far may be one of remarks, and one of numbers may have a code.
+      const bool is_in_capitals = cell.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ") == kNone;
+      const bool is_plain = starts_small && cell.size() > 1 &&
+                            std::ranges::all_of(cells, is_unit_or_none) &&
+                            std::ranges::any_of(reading.held, &TableLayout::Held::numbers);
+      has_unit = has_unit || reading.reads_text(cells) ||
+                 (reading.held[i].numbers ? !is_in_capitals : is_plain);
     }
   }
   return has_unit;

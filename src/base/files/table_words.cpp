@@ -123,9 +123,10 @@ bool says_total(std::string_view cell) {
 
 Summary summary_in(std::string_view cell) {
   if (says_total(cell)) return Summary::surely;
+  if (cell == "All") return Summary::perhaps;  // As pandas calls its margins.
   const std::string_view first = first_word(cell);
   const bool is_statistic =
-      is_among(first, {"all", "overall", "sum", "mean", "median", "average", "avg", "count", "std",
+      is_among(first, {"overall", "sum", "mean", "median", "average", "avg", "count", "std",
                        "stdev", "min", "max", "minimum", "maximum"}) &&
       cell.substr(first.size(), 1).find_first_not_of(" :(.") == kNone;
   if (!is_statistic) return Summary::none;
