@@ -69,8 +69,8 @@ def test_a_tunable_mends_a_job_whose_library_aborts(tessel, tmp_path, machines):
 
 def test_a_change_cuts_no_line_of_a_save_that_was_under_way(tessel):
     """Its first snapshot is of iteration 25, after more lines than a checkpoint keeps. The next iteration fails."""
-    tessel.write("tunable bad = 25\nvar u: [0..9] int\niterate k in 0..30 {\nu += 1\n"
-                 f'for q in 0..20 {{ print k, bad, "{"x" * 9000}" }}\nassert max(u) != bad + 1\n}}')
+    tessel.write("tunable bad = 25\nvar u: [0..2000000] f64\n[i in 0..2000000] u = random(1, i)\niterate k in 0..30 {\nassert k != bad\nu *= 1.1\n"
+                 f'for q in 0..20 {{ print k, bad, "{"x" * 9000}" }}\n}}\nassert max(u) > 0')
     command = ["run", "program.tsl", "-n", 2, "--job", "job", *SIMULATED]
     tessel(*command, status=1)
     lines = tessel(*command, "--set", "bad=-1").stdout.replace(" " + "x" * 9000, "").splitlines()

@@ -11,7 +11,8 @@ void Historian::show_line(std::size_t number, std::uint64_t line) {
 }
 
 void Historian::publish(const std::string& path, const FakeFile& next) const {
-  if (!known.results.contains(path)) return;
+  // One that the user has removed is written afresh, by each run from the start.
+  if (!known.results.contains(path) || removed.contains(path)) return;
   for (const auto& [dataset, version] : known.results.at(path).datasets) {
     if (project_.value_at(path, dataset) != version.value) continue;
     if (!next.datasets.contains(dataset) || next.datasets.at(dataset).value != version.value)
