@@ -1,13 +1,12 @@
-# A mended input left files of the bad one
+# A mended input leaves files of the bad one
 
 **Found by.** A search of 16550526.
 
-**Showed.** A failed job resumed with a mended input and ended with 0. A file that only the bad data had caused stayed.
+**Showed.** A failed job resumed with a mended input and ended with 0. A file that only the bad data had caused stayed, unmentioned.
 
-**Cause.** Unsaved writes could be taken back only in a job with tunables.
+**Cause.** Unsaved writes can be taken back only in a job with tunables.
 
-**Fix.** So can those of any job with inputs. On one machine, a changed input that was read after the point is refused unless the job failed.
+**Partly fixed.** The job names such files when it finishes. On one machine, a changed input that was read after the point is refused unless the job failed.
+Taking the writes back in every job [lost results](refused_retry_deletes_published_results.md), and was undone. They should go only once the job has got past them.
 
-**Cost.** A failure links or copies, and hashes, the files that its unsaved writes replace.
-
-**Test.** In `tests/launch/test_mending.py`: `test_an_input_that_no_line_rests_on_may_be_mended` and the next.
+**Test.** `test_no_file_of_the_bad_input_stays` in `tests/launch/test_mending.py`, which is expected to fail.

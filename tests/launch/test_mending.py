@@ -1,4 +1,4 @@
-"""A job that has failed goes on from its last save once the cause is mended, and keeps nothing that came of that."""
+"""A job that has failed goes on from its last save once the cause is mended."""
 
 import os
 import subprocess
@@ -23,8 +23,8 @@ print max(u + day)
 """
 
 
-def run_to_the_day(held, machines):
-    held.write(DAYS)
+def run_to_the_day(held, machines, more=""):
+    held.write(DAYS + more)
     run = held.submit(*machines)
     step_until_saved(held, 1)
     held.allow(130)
@@ -42,8 +42,41 @@ def test_an_input_that_no_line_rests_on_may_be_mended(held, machines, flaw):
     run.wait(1)
     held.submit(*machines).wait(1)
     np.save(held.directory / "day.npy", np.ones(4))
-    assert held.submit(*machines).wait().stdout == "stacking\n131\n"
-    assert held.events("resumed")[-1]["iteration"] > 0 and not list(held.out.glob("*"))
+    result = held.submit(*machines).wait()
+    assert result.stdout == "stacking\n131\n" and held.events("resumed")[-1]["iteration"] > 0
+    assert ("no part of its results" in result.stderr and "event.npy" in result.stderr) == (flaw == "garbled")
+
+
+def fail_on_the_day(held, more=""):
+    np.save(held.directory / "day.npy", np.full(4, 1e9))
+    run = run_to_the_day(held, SIMULATED, more)
+    held.allow()
+    run.wait(1)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/mended_input_leaves_files_of_the_bad_one.md")
+def test_no_file_of_the_bad_input_stays(held):
+    fail_on_the_day(held)
+    np.save(held.directory / "day.npy", np.ones(4))
+    held.submit(*SIMULATED).wait()
+    assert not (held.out / "event.npy").exists()
+
+
+@pytest.mark.parametrize("more", ["", pytest.param("tunable unused = 1", marks=pytest.mark.xfail(
+    strict=True, reason="journal/bugs/refused_retry_deletes_published_results.md"))])
+def test_a_retry_that_cannot_go_on_takes_no_file_back(held, more):
+    fail_on_the_day(held, more)
+    (held.directory / "day.npy").unlink()
+    assert held.submit(*SIMULATED, "--pause-limit", 1).wait(None).returncode != 0 and (held.out / "event.npy").exists()
+
+
+def test_a_bad_file_may_be_taken_out_of_a_folder_on_one_machine(tessel, tmp_path):
+    tessel.write('var t = 0.0\nfor p in glob("s*.npy") { input a: [0..2] f64 from p; t += sum(a) }\nprint t')
+    for name, length in ("s1", 2), ("s2", 3):
+        np.save(tmp_path / name, np.ones(length))
+    tessel("run", "program.tsl", "--job", "job", status=1)
+    (tmp_path / "s2.npy").unlink()
+    assert tessel("run", "program.tsl", "--job", "job").stdout == "2\n"
 
 
 def test_but_not_after_a_kill_on_one_machine(held):

@@ -537,6 +537,12 @@ std::string Publisher::word_of_departed(const std::vector<job::Output>& writes) 
     if (!named.contains(path) && !left_on_machines.contains(path) &&
         destinations_.lacks_pieces(path))
       lacking.push_back(path);
+  std::set<std::string> strays;
+  for (const auto& [path, file] : files_)
+    if (!file.published.empty() && file.stamp != 0) strays.insert(path);
+  for (const job::Output& write : writes) strays.erase(write.file.path);
+  if (!is_finishing_) strays.clear();
+  std::erase_if(strays, [&](const std::string& path) { return !destinations_.look_at(path); });
   std::string word;
   const auto add = [&](const char* what, const std::vector<std::string>& paths) {
     if (!paths.empty()) word += (word.empty() ? "" : "; ") + (what + name_several(paths));
@@ -544,6 +550,8 @@ std::string Publisher::word_of_departed(const std::vector<job::Output>& writes) 
   add("written by the job, but no longer there: ", gone);
   add("changed since the job wrote to it: ", changed);
   add("written by the job, but its pieces are missing: ", lacking);
+  add("written before the job went back to a save, and no part of its results: ",
+      {strays.begin(), strays.end()});
   return word;
 }
 

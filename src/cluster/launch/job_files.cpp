@@ -135,7 +135,8 @@ void doubt_inputs(const Ledger& ledger) {
   job::Inputs inputs = ledger.inputs().read();
   const std::int64_t lines = ledger.log_length().lines;
   job::Inputs firm = ledger.folder()->read(Ledger::kPrinted) == "" ? job::Inputs() : inputs;
-  if (const auto last = decode_sealed<LastInputs>(ledger.folder()->read(kLastInputs).value_or("")); last && last->first == lines)
+  if (const auto last = decode_sealed<LastInputs>(ledger.folder()->read(kLastInputs).value_or(""));
+      last && last->first == lines)
     for (const std::string& name : last->second) firm.erase(name);
   if (firm.size() == inputs.size()) return;
   inputs.merge(doubted_inputs(*ledger.folder()));
@@ -170,6 +171,11 @@ void require_no_new_matches(const Ledger& ledger, const job::Summary& summary) {
   }
 }
 
+bool has_all_its_matches(const job::Input& listing) {
+  const files::Names now = files::find_matches(listing.path, listing.dataset);
+  return files::united(files::names_in(listing), now).size() == now.size();
+}
+
 std::optional<job::Input> missing_input(const Ledger& ledger) {
   for (const auto& [name, input] : ledger.inputs().read()) {
     if (input.kind == job::Input::Kind::listing) continue;
@@ -196,7 +202,8 @@ std::optional<std::string> HeardInputs::hear(const std::vector<job::Input>& inpu
 
 void HeardInputs::note_failure(const Ledger& ledger) const try {
   if (!after_last_line_.empty())
-    ledger.folder()->replace(kLastInputs, encode_sealed(LastInputs(ledger.log_length().lines, after_last_line_)));
+    ledger.folder()->replace(
+        kLastInputs, encode_sealed(LastInputs(ledger.log_length().lines, after_last_line_)));
 } catch (const WorldError&) {
   return;
 }

@@ -17,14 +17,17 @@ void require_unchanged_inputs(const Request& request, bool has_results);
 job::Inputs changed_among(const job::Inputs& inputs, const Request& request);
 /// Those that a finished job has read and then replaced.
 job::Inputs replaced_inputs(const Ledger& ledger, const job::Summary& summary);
-/// For a job that has failed, whose user may mend a bad input. From now on the inputs that no line has
-/// followed count only if a checkpoint lists them.
+/// For a job that has failed, whose user may mend a bad input. From now on the inputs that no line
+/// has followed count only if a checkpoint lists them.
 void doubt_inputs(const Ledger& ledger);
 /// Those in doubt that have changed.
 job::Inputs outdated_inputs(const Request& request);
 
 /// Throws a Refusal if a finished job's `glob` or `exists` would now find another input.
 void require_no_new_matches(const Ledger& ledger, const job::Summary& summary);
+/// Whether all that a `glob` or `exists` found is still there.
+bool has_all_its_matches(const job::Input& listing);
+
 /// Comes before a finished job runs again. It may then write other files, but these stay its own.
 void remember_outputs(const Ledger& ledger, const job::Summary& summary);
 

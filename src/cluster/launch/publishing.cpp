@@ -274,10 +274,6 @@ bool Publishing::has_lost(const job::Summary& summary) try {
   return true;
 }
 
-bool Publishing::may_go_back() const {
-  return request_.saves() && (!request_.tunables.empty() || !node::InputList(request_.job_folder).read().empty());
-}
-
 void Publishing::publish_at_end(const Outcome& outcome) {
   if (outcome.status == ExitStatus::done)
     return finish(request_, job_, publisher_, outcome.summary.contents, handlers_.on_notice);

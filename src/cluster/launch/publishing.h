@@ -76,8 +76,8 @@ class Publishing {
   void pass_on_notices();
   void publish_at_end(const Outcome& outcome);
   void name_departed();
-  /// Whether a change or a mended input may yet take back what a job that has failed did after its last save.
-  bool may_go_back() const;
+  /// Whether a change may yet take back what a job that has failed did after its last save.
+  bool may_go_back() const { return request_.saves() && !request_.tunables.empty(); }
 
   const Request& request_;
   Handlers handlers_;

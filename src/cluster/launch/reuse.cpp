@@ -101,7 +101,8 @@ void prepare_run_here(const Request& request) {
       RestartPoints::is_one_in(*ledger.folder()) ? job::Inputs() : ledger.inputs().read();
   ledger.inputs().clear();
   for (const auto& [name, input] : inputs)
-    if (input.kind == job::Input::Kind::listing) ledger.inputs().add(input);
+    if (input.kind == job::Input::Kind::listing && has_all_its_matches(input))
+      ledger.inputs().add(input);
   ledger.clear_log();
 }
 

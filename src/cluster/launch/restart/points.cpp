@@ -203,11 +203,7 @@ void RestartPoints::record_outputs(bool has_failed) try {
 void RestartPoints::note_input(const job::Input& input) {
   const bool may_follow_a_point = !latest_.id.is_start() || next_;
   if (!inputs_.emplace(input.name(), input).second || !may_follow_a_point) return;
-  if (input.kind == job::Input::Kind::listing) return unwritten_listings_.push_back(input.name());
-  // If the job fails, its user may mend this input.
-  if (!saved_outputs_) saved_outputs_.emplace(attic_, outputs_.publisher(), frontier_);
-  if (next_ && next_->has_lines && !next_->saved_outputs)
-    next_->saved_outputs.emplace(attic_, outputs_.publisher(), frontier_);
+  if (input.kind == job::Input::Kind::listing) unwritten_listings_.push_back(input.name());
 }
 
 void RestartPoints::prepare_for(const std::vector<job::Output>& writes) {
@@ -271,7 +267,6 @@ bool RestartPoints::hear(int rank, const node::says::Stored& stored) {
   Attempt& next = next_.value();
   if (next.error.empty()) next.error = stored.error;
   if (rank == 0) next.point.id = board_.made();
-  next.has_lines |= rank == 0;
   const bool is_last = ++next.answers == job_.processes;
   try {
     if (rank == 0 && next.error.empty()) add_files_and_lines(next.point);
