@@ -24,30 +24,19 @@ namespace tessel::job {
 /// The first end of a loop's trip, outside any `each`, by which the job has completed so many
 /// iterations and printed so many lines. The job's start counts as such an end.
 struct Place {
-  static constexpr std::int64_t kMayBeEarly = 1;
-
   std::int64_t iterations = 0, lines = 0;
-  /// A job that was saved inside a trip and then failed might never come to that trip's end. So its
-  /// change is made early, at this interim point of the iteration before. Until the change is
-  /// placed, this is `kMayBeEarly` or 0.
-  std::int64_t early = 0;
 
-  /// Where a change falls that may be no earlier than this, if the job goes on from `saved`.
-  Place from(Point saved) const { return {std::max(iterations, saved.next_end()), lines}; }
   bool is_reached_at(const Place& now) const {
     return iterations <= now.iterations && lines <= now.lines;
   }
-  /// The first place at which both are reached. It is as `early` as this one.
+  /// The first place at which both are reached.
   Place after(const Place& other) const {
-    return {std::max(iterations, other.iterations), std::max(lines, other.lines), early};
+    return {std::max(iterations, other.iterations), std::max(lines, other.lines)};
   }
+  /// Where a change falls that may be no earlier than this, if the job goes on from `saved`.
+  Place from(Point saved) const { return after({saved.next_end()}); }
   bool operator==(const Place&) const = default;
-  template <class Archive>
-  void serialize(Archive& archive) {
-    Point both(iterations, early);
-    archive(both, lines);
-    if (both != Point(iterations, early)) *this = {both.iteration, lines, both.interim};
-  }
+  TESSEL_FIELDS(iterations, lines)
 };
 
 struct Change {

@@ -354,8 +354,7 @@ struct Attach {
   std::uint64_t serial = 0;
   Recipient reception;  // As in `JobTerms`.
   job::Changes changes;
-  bool has_seen_work = true;  // If not, the job may have saved much while it had no client.
-  TESSEL_FIELDS(memory, logged_lines, consent, archived, serial, reception, changes, has_seen_work)
+  TESSEL_FIELDS(memory, logged_lines, consent, archived, serial, reception, changes)
 };
 /// From here on the client misses no line. It may have missed some while it followed another.
 struct Attached {
