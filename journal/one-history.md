@@ -67,7 +67,10 @@ Its first 20,000 seeds found four bugs:
 - a count was used again after a take-back, so a restored output directory passed;
 - a directory that was restored with a change pending could place a second one before its checkpoint.
 
-`tests/faults/test_simulated_histories.py` takes these fixes and the earlier ones out, one at a time, and the simulator must object.
+Later seeds found three ways in which an earlier end's results were believed to stand after they had been replaced or removed.
+The million seeds from 2,000,000 on gave nine complaints. One was the last of those three. For eight we changed the referee: four were the first limit below, and in four the user had removed both an output and the restart point.
+
+`tests/faults/test_simulated_histories.py` takes 15 fixes out, one at a time, and the simulator must object.
 
 The referee excuses two things, which the system cannot tell or do:
 - A count gives away only an output directory that is behind the publisher's present log. One that is ahead of it, or from before the job's last finish, passes for one that its user has changed. The status is then 0, and the referee demands that each wrong file be named.

@@ -467,3 +467,17 @@ def test_outputs_that_are_put_back_to_an_earlier_finish_do_not_end_with_zero(tes
     shutil.rmtree(tmp_path / "out")
     backup.rename(tmp_path / "out")
     assert run(tessel, *SIMULATED, "--output=out", "--set=most=120", status=None).returncode == 75
+
+
+def test_a_raised_inner_limit_of_plain_loops_counts(tessel):
+    tessel.write("tunable n = 5\nvar u: [0..9] int\nfor shot in 0..2 { for t in 0..n { u += 1 } }\nprint max(u)")
+    run(tessel, *SIMULATED)
+    assert run(tessel, *SIMULATED, "--set=n=100").stdout == "200\n"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/raised_limit_loses_an_earlier_write.md")
+def test_an_early_write_comes_back_if_the_new_end_does_not_replace_it(tessel, tmp_path):
+    tessel.write('tunable n = 130\nvar u: [0..9] int\nwrite u to "u.npy"\niterate k in 0..n { u += 1 }\nif max(u) < 135 { write u to "u.npy" }')
+    run(tessel, *SIMULATED)
+    run(tessel, *SIMULATED, "--set=n=140")
+    assert np.load(tmp_path / "u.npy")[0] == 0

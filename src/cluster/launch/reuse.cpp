@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/files/fingerprint.h"
 #include "base/version.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/identity.h"
@@ -42,7 +43,8 @@ void publish_from_the_start(const Request& request) {
   const std::vector<job::Output> standing = log.standing();
   if (standing.empty()) name_leftovers(request);
   forget_outputs(request.job_folder, "", known_places(request));
-  log.start_with(standing);
+  // The last run may have replaced some.
+  log.start_with(life::Results::of(standing, files::no_longer_held(standing), 0).standing);
 }
 
 }  // namespace

@@ -41,7 +41,9 @@ class Search {
       return (loop->counter && tree::find_expr(loop->counter->range, is_tuned) != nullptr) ||
              (loop->condition && tree::find_expr(*loop->condition, is_tuned) != nullptr) ||
              tree::any_expr(loop->prelude, is_tuned) ||
-             ((among_ != Among::loops_under_way || !loop->iterate) && finds(loop->body, tuned));
+             ((among_ != Among::loops_under_way ||
+               (!loop->iterate && facts_.holds_iterate(stmt))) &&
+              finds(loop->body, tuned));
     const auto& call = std::get<tree::Call>(stmt.node);
     const tree::Function& function = program_.functions[call.function];
     Variables inner = tuned;

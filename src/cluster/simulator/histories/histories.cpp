@@ -97,7 +97,8 @@ class Story {
     if (!course || course == life::Course::show_log) return course.has_value();
     if (course == life::Course::resume && is_on_one_machine() &&
         !project_.directory.restart_point) {
-      const std::vector<job::Output> standing = project_.directory.standing;
+      std::vector<job::Output> standing = project_.directory.standing;
+      std::erase_if(standing, [&](const job::Output& write) { return !project_.holds(write); });
       project_.forget_outputs();
       project_.directory.standing = standing;
     }
