@@ -17,7 +17,7 @@ libFuzzer with AddressSanitizer and UBSan, from seeds that our own scripts and t
 | `life_fuzz` | The names of a job's facts | 275,000 | Nothing |
 | `protocol_fuzz` | A copy's root and manifest, and messages | 88,000 | Nothing |
 
-The checker was fuzzed before it resolved names once, and the table reader before its last three small changes.
+The checker was fuzzed before it resolved names once, and the table reader before its last few small changes.
 
 `tests/fuzz/damage_jobs.py` damaged one file of a stopped or finished job, for each of the seeds 0 to 1199, and gave `status`, `report`, `export`, `run` and `stop`. None crashed, hung, or ended with 0 and another answer.
 That ran on the ordinary build: a sanitized build of the whole command did not finish in the time.

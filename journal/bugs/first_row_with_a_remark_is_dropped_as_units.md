@@ -4,9 +4,9 @@
 
 **Cause.** One unit in a column that was empty so far made a line of units, whatever else it held. And every repeat of a title was skipped.
 
-**Fix.** A line of units has no date or code, and its unit is above numbers. A repeated title that could be a row is refused, unless the header follows.
+**Fix.** A line of units has no date, and its unit is above numbers. A repeated title that could be a row is refused, unless the header follows.
 
-**Cost.** Units below a capitalised word, as in `Name,km`, are refused.
+**Cost.** Its first form had [faults of its own](first_row_without_values_is_refused_or_dropped.md).
 
 **Test.** `tests/files/test_table_lines.py`: "a first row with..." and "a row like the title".
 

@@ -250,19 +250,23 @@ class Audit {
   }
 
   /// Units, a heading or a footnote, which would be read as NaNs: it has no number, and has text
-  /// where the rows have numbers.
+  /// where the rows have numbers. One letter there is only a flag.
   void expect_no_heading(std::string_view row, LineNumber line) const {
     const std::string_view read = cells_[layout_.columns[0].index];
     if (starts_as_number(read) || std::ranges::any_of(cells_, is_number) ||
         layout_.reads_text(cells_))
       return;
     for (std::size_t i = 0; i < layout_.held.size(); ++i)
-      if (is_text(cells_[i]) && layout_.held[i].is_numeric()) refuse_remark(row, line);
+      if (cells_[i].size() > 1 && is_text(cells_[i]) && layout_.held[i].is_numeric())
+        refuse_remark(row, line);
+    const auto is_upper_header = [&](const std::string& title) {
+      return title.starts_with(layout_.separator) && !is_blank(title);
+    };
     // Below a header of two lines, pandas gives the index's name a line of its own.
     if (layout_.rows == 0 && !layout_.names.empty() && layout_.names[0].empty() &&
         is_text(cells_[0]) &&
         std::ranges::all_of(std::span(cells_).subspan(1), &std::string_view::empty) &&
-        !layout_.titles.empty())
+        std::ranges::any_of(layout_.titles, is_upper_header))
       refuse_remark(row, line);
   }
 

@@ -221,7 +221,14 @@ bool may_come_again(const Reading& reading, std::string_view title) {
          reading.are_words_of_a_title(cells);
 }
 
-/// It has no number, date or code, and has a unit where the rows have numbers.
+/// Unlike the flag `M`, or the remark `(broken)`.
+bool is_surely_a_unit(std::string_view cell) {
+  if (is_unit(cell) && (cell[0] == '(' || cell[0] == '[')) cell = cell.substr(1, cell.size() - 2);
+  return is_unit(cell) && cell.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ") != kNone;
+}
+
+/// It has no number or date, and has a unit where the rows have numbers. If that might be a flag or
+/// a remark, the line must have nothing but such units.
 bool is_line_of_units(const Reading& reading, std::string_view line) {
   const Cells cells = cells_of(line, reading.separator);
   if (is_blank(line) || std::ranges::any_of(cells, is_number)) return false;
@@ -229,21 +236,20 @@ bool is_line_of_units(const Reading& reading, std::string_view line) {
     return cell.empty() || cell == "-" || is_unit(cell);
   };
   if (!reading.fits(cells)) return !cells.empty() && std::ranges::all_of(cells, is_unit_or_none);
+  const bool has_only_units = std::ranges::all_of(cells, is_unit_or_none);
+  const bool has_numbers = std::ranges::any_of(reading.held, &TableLayout::Held::numbers);
   bool has_unit = false;
   for (std::size_t i = 0; i < reading.width; ++i) {
     const std::string_view cell = cells[i];
-    const bool starts_small =
-        !cell.empty() && std::islower(static_cast<unsigned char>(cell[0])) != 0;
     if (reading.held[i].text) {
-      if (!is_unit_or_none(cell) && !starts_small && cell.find("YY") == kNone) return false;
-    } else if (is_unit(cell)) {
-      // A column that is empty so far may be one of remarks, and one of numbers may have a code.
-      const bool is_in_capitals = cell.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ") == kNone;
-      const bool is_plain = starts_small && cell.size() > 1 &&
-                            std::ranges::all_of(cells, is_unit_or_none) &&
-                            std::ranges::any_of(reading.held, &TableLayout::Held::numbers);
-      has_unit = has_unit || reading.reads_text(cells) ||
-                 (reading.held[i].numbers ? !is_in_capitals : is_plain);
+      if (cell.find_first_of("0123456789") == 0) return false;
+    } else if (reading.held[i].numbers || reading.reads_text(cells)) {
+      has_unit |=
+          is_surely_a_unit(cell) ||
+          (has_only_units && is_unit(cell) &&
+           (reading.reads_text(cells) || std::isalpha(static_cast<unsigned char>(cell[0])) == 0));
+    } else {  // It is empty so far, and so may be a column of remarks.
+      has_unit |= has_only_units && has_numbers && cell.size() > 1 && is_surely_a_unit(cell);
     }
   }
   return has_unit;
