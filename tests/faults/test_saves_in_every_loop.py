@@ -93,3 +93,14 @@ def test_a_loop_inside_one_kernel_is_saved(tessel, loops):
     head = "param chains = 1, work = 10000\nvar h = 1\nfn dear(x: int) -> int { var y = x; for k in 0..work { y = (31 * y + k) % 1009 }; return y }"
     tessel("run", tessel.write(f"{head}\n{loops}\nprint h"), "-n", 2, "--save-period", 0, *SAVED)
     assert any(event["iteration"] > 1 for event in events_in(tessel.directory / "events", "saved"))
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="journal/bugs/interim_saves_publish_no_files.md")
+def test_a_save_inside_a_trip_publishes_what_the_trip_has_written(tessel):
+    tessel.write("", "hold")
+    program = write(tessel, f'var u: [0..1] int\niterate pass in 0..1 {{ write u to "first.npy"; for k in 0..900 {{ u += 1; assert {TRIP} == 0 }} }}\nprint sum(u)')
+    job = tessel.start("run", program, "-n", 2, "--save-period", 1, *SAVED)
+    job.wait_for_event(tessel.directory / "events", "saved")
+    tessel("stop", "job")
+    job.wait(status=75)
+    assert (tessel.directory / "first.npy").stat().st_size > 0
