@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** The last in `tests/launch/test_members_inputs.py`.
+**Test.** The last in `tests/launch/test_members_changed_inputs.py`.
 
 **Found by** a search of 16550526.

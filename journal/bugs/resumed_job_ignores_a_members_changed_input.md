@@ -8,6 +8,6 @@
 
 **Cost.** None. A copy now carries only the inputs that are new, where a restart point's carried all.
 
-**Test.** `tests/launch/test_members_inputs.py`.
+**Test.** `tests/launch/test_members_changed_inputs.py`.
 
 **Found by** a search of 16550526.

@@ -37,3 +37,11 @@ def test_a_job_goes_on_when_a_cleaner_takes_its_hosts_keys(held, tessel):
     held.allow()
     assert run.wait().stdout == printed() and not held.events("resumed")
     wait_until(lambda: not any(key.exists() for key in keys), "the keys to be removed at the end")
+
+
+def test_a_host_that_answers_after_the_end_leaves_at_once(held, tessel):
+    held.allow()
+    run = held.submit(*with_mock_ssh(tessel, f"cat > {tessel.directory}/script.$$; exec sh {tessel.directory}/script.$$"))
+    assert run.wait().stdout == printed()
+    held.wait_until_gone()
+    tessel.start_other("sh", next(tessel.directory.glob("script.*"))).wait(timeout=120)

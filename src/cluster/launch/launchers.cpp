@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "base/kept_build.h"
 #include "cluster/launch/allocation.h"
+#include "cluster/node/job_directory.h"
 
 namespace tessel::launch {
 namespace {
@@ -62,6 +63,8 @@ std::string remote_script(const Request& request, const Words& options) {
       "job=$(mktemp -d) && mkdir -m 700 \"$job/keys\" \"$job/addresses\" || exit 75\n"
       "trap 'rm -rf \"$job\"' EXIT\n: > \"$job/keys/borrowed\"\n",
       for_shell(request.job_directory), for_shell(keys.read("job.pem").value_or("")));
+  script.insert(0, fmt::format("export {}={}\n", node::JobDirectory::kClosingsVariable,
+                               node::JobDirectory(request.job_folder).closings()));
   for (const char* part : {"keys", "addresses"}) {
     const OwnFolder folder = request.job_folder->make_folder(part);
     for (const std::string& name : part == std::string("keys") ? folder.names() : Words{"client"}) {

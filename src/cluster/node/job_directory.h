@@ -38,6 +38,8 @@ struct KeysReplaced : WorldError {
 class JobDirectory {
  public:
   static constexpr char kClientName[] = "client", kCoordinatorName[] = "coordinator";
+  /// In the environment of a node that may be slow to start: `closings` when it was sent for.
+  static constexpr char kClosingsVariable[] = "TESSEL_CLOSINGS";
 
   /// Throws a UserError if it has no usable keys. The job is known to have had so many restarts.
   explicit JobDirectory(JobFolder folder, int least_restarts = 0);

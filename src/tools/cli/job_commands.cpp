@@ -14,6 +14,7 @@
 #include "cluster/launch/ledger.h"
 #include "cluster/launch/reception.h"
 #include "cluster/launch/status.h"
+#include "cluster/node/job_directory.h"
 #include "cluster/node/node.h"
 #include "tools/cli/program.h"
 
@@ -67,6 +68,9 @@ ExitStatus run_node(const NodeOptions& options) {
   const node::JobFolder job = node::open_job_folder(options.job_directory);
   launch::Ledger(job).require_format();
   require_same_build(*job, name);
+  if (const char* closings = std::getenv(node::JobDirectory::kClosingsVariable);
+      closings != nullptr && node::JobDirectory(job).has_ended(std::atoll(closings)))
+    return ExitStatus::done;
   const std::string ports = options.ports.empty() ? rule_of(*job, "ports") : options.ports;
   std::vector<std::filesystem::path> scratch;
   for (std::string path : options.scratch) {
