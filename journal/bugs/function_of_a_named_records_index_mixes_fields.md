@@ -7,7 +7,7 @@ So did an untyped parameter that was given a generic record, once calls were tie
 
 **Cause.** Only a call that saw a record over a generic region was tied to the index's field.
 
-**Fix.** Every call that gets the index is. In it, a reduction that uses the index takes that field of any record of the same shape.
+**Fix.** Every call that gets the index is. In it, a reduction that uses the index takes that field of any record [over the same regions](sum_over_unrelated_data_sees_one_part.md).
 
 **Cost.** An instance for each field, also of functions that see no record.
 

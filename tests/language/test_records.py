@@ -77,6 +77,12 @@ MEANINGS = {
         "fn first<R>(x: [R] f64) = x[0]\n" + generic("fn rise(k: int) = x[k] - first(x); [i in R] y = rise(i)"),
         "[ 0 100]",
     ),
+    "data_over_other_regions": (
+        "var d: ([0..3] f64, [0..4] f64) = 1\nfn column<S>(e: [S] f64, k: int) = sum[j in S](e[j] * k)\n"
+        "fn f<R, S>(x: [R] f64, e: [S] f64) { var y = x; [i in R] y = column(e, i) + sum[j in S](e[j] * i) + sum(d * i); return y }\n"
+        "print f(m, d).vs",
+        "[ 0 21]",
+    ),
     "shape_in_a_closure": (generic("fn next(k: int) = x[(k + 1) % shape(x)]; [i in R] y = next(i)"), "[200 100]"),
     "sum_up_to_a_captured_index": (
         "fn call(f: fn) = f()\n" + generic("[i in R] y = call(fn() = sum[j in R where j <= i](x[j]))"),

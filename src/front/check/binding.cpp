@@ -318,7 +318,10 @@ CallBinding bind_arguments(Context& context, const Signature& signature, Argumen
           "{};",
           fmt::join(std::get<Region>(binding.generics.at(source.name.id()).entity).names, ","));
   bind_captures(context, signature.captures, binding, use);
-  binding.key += key_of_ties(context, signature.around.tie, values_of(binding));
+  if (signature.around.tie)
+    binding.key +=
+        key_of_ties(context, signature.around.tie, values_of(binding),
+                    passed_names(binding, *signature.function, binding.names.scopes.back()));
   return binding;
 }
 
@@ -381,6 +384,8 @@ Names names_as_declared(Context& context, const syntax::Function& function,
       if (!keeps_names(binding, function, name.id()))
         region.names = new_names(context, name.text, region.rank());
     }
+  note_passed_names(context, passed_names(binding, function, scope),
+                    passed_names(binding, function, binding.names.scopes.back()));
   for (const syntax::Parameter& parameter : function.parameters)
     if (const auto symbol = scope.find(parameter.name.id());
         symbol != scope.end() && parameter.type.kind == Kind::array)

@@ -61,6 +61,7 @@ struct Dimension {
 struct DimensionFacts {
   std::string text;          // As messages give it.
   DimensionName origin = 0;  // Itself; but that of `Line` for `region Inner = shrink(Line, 1)`.
+  std::optional<DimensionName> passed;  // In a tied function: the caller's name for it.
 };
 
 struct VariableFacts {

@@ -61,6 +61,16 @@ bool is_shared(const Context& context, const Field& field, const Syntax& region,
       region.operands, [&](const Syntax& part) { return is_shared(context, field, part, name); });
 }
 
+/// The name under which `field` knows this dimension, if it is one of its formula's own.
+std::optional<DimensionName> name_in_field(const Context& context, DimensionName name,
+                                           const Field& field) {
+  const DimensionName origin = context.dimensions[name].origin;
+  for (const DimensionName own : field.names)
+    if (context.dimensions[own].origin == origin && !field.shared_names.contains(own)) return own;
+  const std::optional<DimensionName> passed = context.dimensions[origin].passed;
+  return passed ? name_in_field(context, *passed, field) : std::nullopt;
+}
+
 /// Stops at the first tie that is certain.
 void find_tie(const Context& context, const Expr& value, std::span<const VariableId> in_force,
               TiePointer& best) {
@@ -87,20 +97,22 @@ std::set<std::size_t> free_parts_of(const Context& context, const Expr& value) {
 /// What a call or a reduction is given, directly or by the captures of functions.
 struct Given {
   void add(const Entity& entity) {
-    if (const auto* group = std::get_if<Group>(&entity)) shapes.push_back(group->shape);
+    if (const auto* group = std::get_if<Group>(&entity)) groups.push_back(*group);
     if (const Expr* value = std::get_if<Expr>(&entity)) values.operands.push_back(*value);
     if (const auto* function = std::get_if<FunctionName>(&entity);
         function && function->captures && seen.insert(function->captures).second)
       for (const Capture& capture : *function->captures) add(capture.symbol.entity);
   }
 
-  bool has_generic_group(const Field& field) const {
-    return std::ranges::any_of(
-        shapes, [&](const Shape& shape) { return shape.is_generic && agree(shape, field.shape); });
+  bool has_generic_group(const Context& context, const Field& field) const {
+    return std::ranges::any_of(groups, [&](const Group& group) {
+      return group.shape.is_generic &&
+             has_field(context, group.shape, names_in(context, group), field);
+    });
   }
 
   Expr values{Op::make_tuple};
-  std::vector<Shape> shapes;
+  std::vector<Group> groups;
   std::set<Captures> seen;
 };
 
@@ -150,9 +162,25 @@ void tie_to_region(Context& context, VariableId variable, const Syntax& region,
   std::get<Expr>(in_force.entity).operands.push_back(read_variable(context, variable));
 }
 
-bool is_tied(const Context& context, const Shape& shape) {
+bool has_field(const Context& context, const Shape& shape, const std::set<DimensionName>& names,
+               const Field& field) {
+  return agree(shape, field.shape) && std::ranges::any_of(names, [&](DimensionName name) {
+           const std::optional<DimensionName> own = name_in_field(context, name, field);
+           // Ranges without names are told apart only by their records.
+           return own && (*own != 0 || spell(shape) == spell(field.shape));
+         });
+}
+
+void note_passed_names(Context& context, std::span<const DimensionName> own,
+                       std::span<const DimensionName> passed) {
+  for (std::size_t i = 0; context.names.tie && i < own.size(); ++i)
+    context.dimensions[own[i]].passed = passed[i];
+}
+
+bool is_tied(const Context& context, const Group& group) {
+  const Shape& shape = group.shape;
   const Names& names = context.names;
-  return names.tie && agree(shape, names.tie->field.shape) &&
+  return names.tie && has_field(context, shape, names_in(context, group), names.tie->field) &&
          names.tied >= (shape.is_generic ? Names::Tied::generic_groups : Names::Tied::all_groups);
 }
 
@@ -184,7 +212,7 @@ bool names_field_index(const Context& context, const Syntax& written) {
   for (const auto& [id, use] : used_names(context, written))
     if (const Symbol* symbol = find_local(context, id)) given.add(symbol->entity);
   const TiePointer tie = tie_of(context, given.values);
-  return tie && tie->is_certain && given.has_generic_group(tie->field);
+  return tie && tie->is_certain && given.has_generic_group(context, tie->field);
 }
 
 void require_certain(const Context& context, const Tie& tie, Span use) {
@@ -206,8 +234,8 @@ void tie_call(Context& context, FunctionName& callee, Arguments& arguments, cons
   const bool has_index = follows_index(given.values, in_force) ||
                          (context.names.tie && context.names.tie->is_certain && found->is_certain);
   const Field& field = found->field;
-  const bool is_generic = given.has_generic_group(field);
-  const bool may_see_group = !given.shapes.empty() || !callee.module->is_library;
+  const bool is_generic = given.has_generic_group(context, field);
+  const bool may_see_group = !given.groups.empty() || !callee.module->is_library;
   if (!is_generic && !(has_index && may_see_group)) return;
   callee.tie = std::make_shared<const Tie>(Tie{field, has_index, in_force});
   if (FormulaType* type = context.names.typing; is_generic && type && type->shape)
@@ -220,7 +248,7 @@ void tie_call(Context& context, FunctionName& callee, Arguments& arguments, cons
     const Group* group = group_in(*argument);
     if (!group || !group->shape.is_generic || has_generic_region(*callee.syntax, type)) continue;
     const Temporarily inside(context.names, names_around(callee));
-    argument->entity = one_field(context, *group, argument->span);
+    if (is_tied(context, *group)) argument->entity = one_field(context, *group, argument->span);
   }
 }
 
@@ -228,16 +256,17 @@ TiePointer inherited_tie(const Context& context, const FunctionName& callee,
                          const Arguments& arguments) {
   const TiePointer& own = context.names.tie;
   if (callee.tie || !own || !own->is_certain || context.names.tied == Names::Tied::none ||
-      !given_to(callee, arguments).has_generic_group(own->field))
+      !given_to(callee, arguments).has_generic_group(context, own->field))
     return nullptr;
   return std::make_shared<const Tie>(Tie{own->field, true, own->indices, true});
 }
 
-std::string key_of_ties(const Context& context, const TiePointer& tie,
-                        std::span<const Expr> values) {
-  if (!tie) return "";
+std::string key_of_ties(const Context& context, const TiePointer& tie, std::span<const Expr> values,
+                        std::span<const DimensionName> passed) {
   std::string key = fmt::format("{} {} {:d}{:d}:", shape_key(tie->field.shape), tie->field.number,
                                 tie->is_certain, tie->is_inherited);
+  for (const DimensionName name : passed)
+    key += name_in_field(context, name, tie->field) ? '+' : '-';
   for (const Expr& value : values) {
     const TiePointer own = tie_of(context, value);
     key += own ? fmt::format("{} {:d} {};", own->field.number, own->is_certain,

@@ -15,8 +15,15 @@ bool names_several_regions(Context& context, const Syntax& written);
 /// Ties `variable`, which runs over `region`, to that region's field if it has one. An index is
 /// then in force until the end of the innermost scope.
 void tie_to_region(Context& context, VariableId variable, const Syntax& region, DimensionName name);
-/// Whether such a group stands for the field that the present function is tied to.
-bool is_tied(const Context& context, const Shape& shape);
+/// Whether a group with this shape and these dimensions lies over the regions that `field` is one
+/// of. An index of the field means nothing to any other group.
+bool has_field(const Context& context, const Shape& shape, const std::set<DimensionName>& names,
+               const Field& field);
+/// Lets that see through the `own` names that a tied function gives to what it was `passed`.
+void note_passed_names(Context& context, std::span<const DimensionName> own,
+                       std::span<const DimensionName> passed);
+/// Whether the group stands for the field that the present function is tied to.
+bool is_tied(const Context& context, const Group& group);
 /// Whether an index of one field is in force, or has been given to the present function.
 bool has_field_index(const Context& context);
 
@@ -38,7 +45,7 @@ void tie_call(Context& context, FunctionName& callee, Arguments& arguments, cons
 TiePointer inherited_tie(const Context& context, const FunctionName& callee,
                          const Arguments& arguments);
 /// Equal for calls whose values are tied alike.
-std::string key_of_ties(const Context& context, const TiePointer& tie,
-                        std::span<const Expr> values);
+std::string key_of_ties(const Context& context, const TiePointer& tie, std::span<const Expr> values,
+                        std::span<const DimensionName> passed);
 
 }  // namespace tessel::check

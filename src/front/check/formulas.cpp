@@ -21,8 +21,7 @@ std::vector<DimensionName> dimension_names(const Context& context, const ArrayEx
 }
 
 void note_names(const Context& context, const Group& group, FormulaType& type) {
-  for (const ArrayExpr& field : *group.fields)
-    for (const DimensionName name : dimension_names(context, field)) type.names.insert(name);
+  type.names.merge(names_in(context, group));
   if (!group.shape.is_generic) return;
   const std::vector<DimensionName> last = dimension_names(context, group.fields->back());
   for (const DimensionName name : dimension_names(context, group.fields->front()))
@@ -107,7 +106,7 @@ void add_group(Context& context, const Group& group, Takes takes, Span span) {
 
 Entity take_field(Context& context, const Group& group, Takes takes, Span span) {
   if (group.field) return computed(context, (*group.fields)[*group.field]);
-  if (is_tied(context, group.shape)) {
+  if (is_tied(context, group)) {
     require_certain(context, *context.names.tie, span);
     return computed(context, (*group.fields)[context.names.tie->field.number]);
   }
@@ -192,6 +191,13 @@ void take_only_dimension(Context& context, const Syntax& written, DimensionName 
   const Syntax* taker = find_taker(context, written, Takes::region);
   if (taker && type && type->shared_names.contains(name) && !takes_elements(context, written))
     type->parts[taker].takes = Takes::shared_dimension;
+}
+
+std::set<DimensionName> names_in(const Context& context, const Group& group) {
+  std::set<DimensionName> names;
+  for (const ArrayExpr& field : *group.fields)
+    for (const DimensionName name : dimension_names(context, field)) names.insert(name);
+  return names;
 }
 
 std::optional<Field> field_of(const Context& context, const Syntax& written) {

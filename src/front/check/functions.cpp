@@ -8,6 +8,7 @@
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/field_indices.h"
 #include "front/check/group_results.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
@@ -184,6 +185,8 @@ void check_instance(Context& context, FunctionName function, CallBinding binding
   checked.body = collect(context, [&] {
     declare_parameters(context, checked, written, binding);
     instance.own_names = passed_names(binding, written, context.names.scopes.back());
+    note_passed_names(context, instance.own_names,
+                      passed_names(binding, written, binding.names.scopes.back()));
     if (written.result) declare_result(context, *written.result);
   });
   std::vector<Expr> inouts;

@@ -271,7 +271,7 @@ std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, Formul
   const FormulaType* outer = context.names.typing;
   for (const CheckedUse& field : fields)
     if (const TiePointer tie = tie_of(context, field.fold);
-        tie && (!context.names.tie || agree(*type.shape, tie->field.shape))) {
+        tie && has_field(context, *type.shape, type.names, tie->field)) {
       require_certain(context, *tie, call.span);
       return std::nullopt;
     }
