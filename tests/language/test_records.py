@@ -83,6 +83,11 @@ MEANINGS = {
         "print f(m, d).vs",
         "[ 0 21]",
     ),
+    "total_in_a_helper": (
+        "fn means<R>(x: [R] f64) { let each = x[0]; return sum(x / each) }\n"
+        + generic("fn plus(k: int) = k + means(x); [i in R] y = plus(i)"),
+        "[6 7]",
+    ),
     "shape_in_a_closure": (generic("fn next(k: int) = x[(k + 1) % shape(x)]; [i in R] y = next(i)"), "[200 100]"),
     "sum_up_to_a_captured_index": (
         "fn call(f: fn) = f()\n" + generic("[i in R] y = call(fn() = sum[j in R where j <= i](x[j]))"),
@@ -234,6 +239,9 @@ print totals(Models(1, 10)).vp[0, 0]
     [
         ("[(c, s) in [R, S]] y = sum[j in R](x[j, s])", "43"),
         ("[c in R, s in 0..size(x, 1)] y = sum[j in R](x[j, s])", "43"),
+        ("[c in R, s in 0..shape(x).1] y = sum[j in R](x[j, s])", "43"),
+        ("[R, S] y = max[q in axis(x, 1)](sum[j in R](x[j, q]))", "43"),
+        ("fn most(k: int) = k + max[q in axis(x, 1)](sum[j in R](x[j, q])); [c in R, s in S] y = most(c)", "43"),
         ("[p in region_of(x)] y = sum[j in R](x[j, p.1])", "43"),
         ("[p in grow([R, S], 0)] y = of_side(p)", "43"),
         ("[(c, s) in [R, S]] y = sum[j in R where j >= c](x[j, s])", "3"),

@@ -295,9 +295,19 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
         require_one_meaning(context, *group_in(*arguments[i]), call.span,
                             [&] { call_anything(context, call, stands); });
     if (TiePointer tie = inherited_tie(context, callee_here, arguments)) {
+      const auto type_of_result = [&] {
+        std::optional<Type> type;
+        const bool passes = would_pass(context, [&] {
+          const auto result = call_with(context, callee_here, arguments, call.span, stands);
+          if (const Expr* value = result ? std::get_if<Expr>(&*result) : nullptr)
+            type = value->type;
+        });
+        return passes ? type : std::nullopt;
+      };
+      // The tie only picks among results that it would otherwise give for every field.
+      const std::optional<Type> untied = type_of_result();
       callee_here.tie = std::move(tie);
-      if (!would_pass(context,
-                      [&] { call_with(context, callee_here, arguments, call.span, stands); }))
+      if (const std::optional<Type> tied = type_of_result(); !tied || tied == untied)
         callee_here.tie = nullptr;
     }
     return call_with(context, callee_here, std::move(arguments), call.span, stands,

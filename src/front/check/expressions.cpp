@@ -81,6 +81,18 @@ bool names_part_of_element(const Context& context, const Group& group, const std
          find_part(top_shape_of(element_type(context, first)), name);
 }
 
+/// `shape(x).1` takes no more of a group than `shape(x, 1)` does.
+void note_measured_dimension(Context& context, const Syntax& call, std::size_t dimension) {
+  if (call.kind != Kind::call || call.operands.size() != 2 ||
+      !is_builtin(context, call.operands[0], NameKind::callable))
+    return;
+  const Symbol* symbol = find_symbol(context, name_of(call.operands[1]), NameKind::anything);
+  if (const Group* group = symbol ? std::get_if<Group>(&symbol->entity) : nullptr)
+    if (const auto region = region_of(context, group->fields->front());
+        region && int(dimension) < region->rank())
+      take_only_dimension(context, call.operands[1], region->name(int(dimension)));
+}
+
 Entity check_field(Context& context, const Syntax& written) {
   Entity whole = check_entity(context, written.operands[0]);
   if (const Group* group = std::get_if<Group>(&whole);
@@ -93,7 +105,10 @@ Entity check_field(Context& context, const Syntax& written) {
   std::size_t field =
       names.empty() ? count : std::ranges::find(names, written.text) - names.begin();
   std::from_chars(written.text.data(), written.text.data() + written.text.size(), field);
-  if (field < count) return field_of(std::move(tuple), field);
+  if (field < count) {
+    note_measured_dimension(context, written.operands[0], field);
+    return field_of(std::move(tuple), field);
+  }
   const std::string listing =
       !names.empty() ? fmt::format("its fields are `{}`", fmt::join(names, "`, `"))
       : count > 0    ? fmt::format("its fields are numbered from 0 to {}", count - 1)

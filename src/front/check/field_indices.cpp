@@ -151,7 +151,9 @@ void tie_to_region(Context& context, VariableId variable, const Syntax& region,
   if (const std::optional<Field> field = field_of(context, region)) {
     if (field->is_for_one_array && !is_shared(context, *field, region, name))
       tie = std::make_shared<const Tie>(Tie{*field});
-  } else if (context.names.tie && names_several_regions(context, region)) {
+  } else if (context.names.tie &&
+             (name == 0 || name_in_field(context, name, context.names.tie->field)) &&
+             names_several_regions(context, region)) {
     tie = context.names.tie;
   }
   if (!tie) return;

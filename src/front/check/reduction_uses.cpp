@@ -267,7 +267,11 @@ std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, Formul
   std::vector<CheckedUse> fields = check_each_field(
       context, call, type,
       [&](const Syntax& one, std::size_t) { return check_as_fold(context, one, Joining::fields); });
-  if (!type.shape) return result_of(context, std::move(fields[0]), call.span);
+  const auto goes_by_field = [](const auto& part) {
+    return part.second.takes >= PartType::Takes::region;
+  };
+  if (std::ranges::none_of(type.parts, goes_by_field))
+    return result_of(context, std::move(fields[0]), call.span);
   const FormulaType* outer = context.names.typing;
   for (const CheckedUse& field : fields)
     if (const TiePointer tie = tie_of(context, field.fold);
