@@ -8,6 +8,6 @@
 
 **Cost.** A file that is cut short is refused even if the wanted variable is whole.
 
-**Test.** The last of `tests/files/test_damaged_headers.py`.
+**Test.** `test_no_room_is_made_for_a_name_that_the_file_cannot_hold` in `tests/files/test_damaged_headers.py`.
 
 **Found by** [fuzzing](../fuzzing-the-readers.md), as a time-out.

@@ -32,3 +32,13 @@ def test_a_miniseed_record_neither_gains_nor_loses_samples(tmp_path, at, byte):
 def test_no_room_is_made_for_a_name_that_the_file_cannot_hold(tmp_path):
     (tmp_path / "a.mat").write_bytes(np.array([0, 1, 1, 0, 2**28, 0, 0], "<i4").tobytes())
     assert "a whole MATLAB 4 file" in refusal(tmp_path / "a.mat", [1])  # And not in matio's words.
+
+
+def test_two_netcdf_variables_cannot_have_one_name(tmp_path):
+    path = tmp_path / "a.nc"
+    with scipy.io.netcdf_file(path, "w") as file:
+        file.createDimension("n", 1)
+        for name in "vp", "vs":
+            file.createVariable(name, "d", ["n"])[:] = 1
+    path.write_bytes(path.read_bytes().replace(b"vs", b"vp"))
+    assert "damaged" in refusal(f"{path}:vp", [1])

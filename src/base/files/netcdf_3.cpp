@@ -58,7 +58,10 @@ class Header {
       dimensions_.emplace_back(name, take_number(count_bytes_));
     });
     take_attributes();
-    take_list(kVariablesTag, [&](const std::string& name) { variables[name] = take_variable(); });
+    take_list(kVariablesTag, [&](const std::string& name) {
+      if (!variables.emplace(name, take_variable()).second)
+        throw Malformed("it is damaged: two of its variables are called " + name);
+    });
     count_records(stated_records);
     expect_apart();
   }

@@ -1,0 +1,13 @@
+# A damaged NetCDF-3 name gave another variable
+
+**Showed.** With one bit changed in the name `y`, `a.nc:x` gave the values of y.
+
+**Cause.** The later of two variables with one name took the place of the first.
+
+**Fix.** The format allows no such pair, so it is refused.
+
+**Cost.** None.
+
+**Test.** The last of `tests/files/test_damaged_headers.py`.
+
+**Found by** [changing each byte of a header](../fuzzing-the-readers.md).
