@@ -138,17 +138,23 @@ def test_a_window_crops_no_earlier_output(tessel, name):
     assert "would be lost" in run(tessel, f'input a: [0..2, 0..4] f32 from "{name}" at (1, 0)\nwrite a to "{name}"', 1).stderr
 
 
-def test_a_resident_job_forgets_what_it_left_out_once_its_caller_replaces_the_file(tessel):
-    caller = tessel.write("""import numpy, tessel
+def test_a_resident_job_forgets_what_it_left_out_only_with_the_file(tessel):
+    caller = tessel.write("""import numpy, os, tessel
 numpy.save("a.npy", numpy.ones(6))
 program = 'var t: [0..2] f64\\nfn get() { read t from "a.npy" at 0 }\\nfn put() { write t to "a.npy" }'
 with tessel.Job(program, processes=2) as job:
     job.get()
     numpy.save("a.npy", numpy.ones(2))
+    job.get()
+    job.put()
+    numpy.save("a.npy", numpy.ones(5))
+    job.get()
+    os.remove("a.npy")
     job.put()
     print("replaced", flush=True)
     numpy.save("a.npy", numpy.ones(7))
     job.get()
+    os.utime("a.npy", (1e9, 1e9))
     job.put()""", "caller.py")
     done = tessel.start_other(sys.executable, "-B", caller, env={"PYTHONPATH": str(ROOT / "python"), "TESSEL": str(TESSEL)}).wait(status=1)
     assert done.stdout == "replaced\n" and "would be lost" in done.stderr
@@ -173,3 +179,10 @@ def test_two_readings_of_half_the_rows_are_not_one_of_all(tessel):
     tessel.write("phase,time\n1,2.5\n2,4.5\n", "t.csv")
     text = 'input a: [0..1] f64 from "t.csv:time,phase=1"\ninput b: [0..1] int from "t.csv:phase,phase=1"\nvar t: [0..2] (phase: int, time: f64)\nwrite t to "t.csv"'
     assert "would be lost" in tessel("run", tessel.write(text), "--interpret", status=1).stderr
+
+
+def test_tuples_keep_names_that_no_program_could_spell(tessel, tmp_path):
+    np.save(tmp_path / "a.npy", records := np.ones(2, [("t (\u00b5s)", "f8"), ("x'", "f8")]))
+    for _ in range(2):
+        tessel("run", tessel.write('input t: [0..?] (f64, f64) from "a.npy"\nwrite t to "a.npy"'), "--interpret")
+        assert np.load(tmp_path / "a.npy").dtype == records.dtype

@@ -256,3 +256,10 @@ def test_inner_members_read_their_outer_members_file_side_by_side(tessel):
       print total
     }""")
     assert tessel("run", program, "-n", 3).stdout == "12000\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/job_that_lengthens_a_netcdf_dimension_is_applied_twice.md")
+def test_a_job_that_made_its_input_longer_stays_finished(tessel, tmp_path):
+    records(tmp_path / "m.nc")
+    program = tessel.write("param n = 4\n" + LOOK + GROW)
+    assert [tessel("run", program, "-n", 2, "--job", "job").stdout for _ in range(2)] == ["2 0 3\n"] * 2

@@ -48,3 +48,9 @@ def test_a_link_never_gives_the_old_values_of_a_file_that_was_written(run):
     add_links(run.data)
     result = run('write u to "m.npy"\nread m from "start.npy"\nprint mean(m)', status=int(run.is_lent))
     assert "Use one name for both" in result.stderr if run.is_lent else result.stdout == "0\n"
+
+
+def test_a_member_reads_back_a_table_in_the_order_of_its_old_columns(run):
+    (run.data / "t.csv").write_text("y,x\n2,1\n")
+    member = 'write t to "t.csv"\ninput cells: [0..1, 0..2] f64 from "t.csv"\nprint cells[0, 0]'
+    assert run(f'input t: [0..1] (x: f64, y: f64) from "t.csv"\neach k in 0..1 {{ {member} }}').stdout == "2\n"

@@ -75,8 +75,11 @@ void write_codes(hid_t dataset, const PlaceDataset& request) {
   const auto& h5 = hdf5();
   const Hdf5Id type(h5.H5Dget_type(dataset));
   const H5T_class_t kind = h5.H5Tget_class(type);
+  if (!request.pieces.empty())
+    throw Malformed(
+        fmt::format("in pieces, {} would lose its type. Leave out --pieces", request.name));
   if ((kind != H5T_ENUM && kind != H5T_INTEGER) || !request.item.is_integer() ||
-      !request.pieces.empty() || !grow_to(dataset, request))
+      !grow_to(dataset, request))
     throw Malformed(fmt::format(
         "the type of {} gives its values their meaning, which would be lost. Only integers in its "
         "shape can replace them. Choose another name",

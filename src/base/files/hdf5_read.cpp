@@ -39,8 +39,14 @@ class Hdf5Source : public BufferedSource {
     refuse_unpacked(inexact);
   }
 
-  void drop_marks(bool is_netcdf) {
-    if (!packing_.empty()) packing_ = is_netcdf ? NetcdfPacking().describe() : "";
+  /// As if it had no attributes.
+  std::uint64_t hash_unmarked(Share share, bool is_netcdf, const std::optional<Type>& as = {}) {
+    const auto none = [](const char*) { return std::optional<NetcdfAttribute>(); };
+    const Element hashed = as ? element_of(*as) : element;
+    packing_ = is_netcdf && !packing_.empty()
+                   ? packing_from(hashed.fields[0].number, false, none).describe()
+                   : "";
+    return hash_values(share, as);
   }
 
   /// Hashes only the elements' numbers, since the library gives text as pointers.
@@ -155,14 +161,13 @@ std::uint64_t hash_hdf5_values(const Location& location, Share share) {
 std::uint64_t hash_as_staged(const Location& location, bool is_netcdf, Share share,
                              std::uint64_t expected) {
   Hdf5Source source(location, /*unpack=*/false, /*as_written=*/true);
-  source.drop_marks(is_netcdf);
-  const std::uint64_t hash = source.hash_values(share);
+  const std::uint64_t hash = source.hash_unmarked(share, is_netcdf);
   if (expected == 0 || hash == expected || source.element.is_record()) return hash;
   const Number::Kind kind = source.element.fields[0].number.kind;
   if (kind != Number::Kind::integer && kind != Number::Kind::natural) return hash;
   try {
     for (const Type::Kind staged : {Type::Kind::i64, Type::Kind::i32})
-      if (source.hash_values(share, Type{staged}) == expected) return expected;
+      if (source.hash_unmarked(share, is_netcdf, Type{staged}) == expected) return expected;
   } catch (const Inexact&) {
     // So they were not of that type.
   }

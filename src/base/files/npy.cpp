@@ -81,6 +81,12 @@ Element parse_type(const Literal& descr) {
   return record;
 }
 
+/// A name that came from a header still has its escapes.
+std::string in_quotes(const std::string& name) {
+  const char quote = name.find('\'') == std::string::npos ? '\'' : '"';
+  return quote + name + quote;
+}
+
 /// Returns the header's text, and sets `end` to where the elements start.
 std::string read_header(ByteSource& contents, std::int64_t& end) {
   const auto read = [&](std::int64_t count) {
@@ -102,7 +108,13 @@ std::string read_header(ByteSource& contents, std::int64_t& end) {
   const std::string digits = read(version == 1 ? 2 : 4);
   std::memcpy(&length, digits.data(), digits.size());
   if (length > kLargestHeader) damaged("a shorter one");
-  return read(length);
+  if (version == 3) return read(length);
+  std::string text;  // From Latin-1 to UTF-8.
+  for (const unsigned char letter : read(length)) {
+    if (letter >= 0x80) text += char(0xc0 | letter >> 6);
+    text += char(letter >= 0x80 ? letter & 0xbf : letter);
+  }
+  return text;
 }
 
 }  // namespace
@@ -117,7 +129,7 @@ std::string npy_description(const Type& type) {
   for (std::size_t i = 0; i < type.fields.size(); ++i) {
     Shape shape;
     const std::string item = npy_description(unfold(type.fields[i], shape));
-    fields.push_back(fmt::format("('{}', {}{})", field_name(type, i), item,
+    fields.push_back(fmt::format("({}, {}{})", in_quotes(field_name(type, i)), item,
                                  shape.empty() ? "" : ", " + to_string(shape)));
   }
   return fmt::format("[{}]", fmt::join(fields, ", "));

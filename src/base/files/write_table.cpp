@@ -57,6 +57,13 @@ bool WriteTable::add(const std::string& path, const Intake& intake) {
   return true;
 }
 
+void WriteTable::forget_intakes_unlike(const std::string& path, const Intake& fresh) {
+  std::erase_if(files_[entry_of_(path)].read[fresh.dataset], [&](const Intake& old) {
+    return old.fields != fresh.fields || (old.options == fresh.options &&
+                                          old.element == fresh.element && old.whole != fresh.whole);
+  });
+}
+
 bool WriteTable::is_input(const std::string& path) const {
   const auto file = files_.find(entry_of_(path));
   return file != files_.end() &&

@@ -66,6 +66,8 @@ class WriteTable {
   bool add(const std::string& path, const Intake& intake);
   bool is_input(const std::string& path) const;  // The program has read the user's values there.
   void forget_intakes(const std::string& path) { files_[entry_of_(path)].read.clear(); }
+  /// Only those of its dataset that found other rows or fields than this one.
+  void forget_intakes_unlike(const std::string& path, const Intake& fresh);
   void clear() { files_.clear(); }
 
   /// For laying one table over another.

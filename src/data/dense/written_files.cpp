@@ -209,17 +209,18 @@ std::uint64_t WrittenFiles::stamp_for_publisher(const files::Location& location)
   return status ? files::lasting_stamp(*status) : 0;
 }
 
-/// What a resident job has read of a file counts only until its caller changes that.
-bool WrittenFiles::forget_if_replaced(const std::string& path) {
+/// Since a resident job last used the file.
+bool WrittenFiles::has_caller_changed(const std::string& path) {
   if (!is_resident_) return false;
   const std::uint64_t stamp = stamp_for_publisher({path});
-  if (std::exchange(left_as_[entry_of(path)], stamp) == stamp) return false;
-  table_.forget_intakes(path);
-  return true;
+  return std::exchange(left_as_[entry_of(path)], stamp) != stamp;
 }
 
 void WrittenFiles::note_intake(const std::string& path, files::Intake intake) {
-  if (forget_if_replaced(path)) intake.is_own = false;
+  if (has_caller_changed(path)) {
+    intake.is_own = false;
+    table_.forget_intakes_unlike(path, intake);
+  }
   if (table_.add(path, intake) && !is_resident_)
     inputs_.intakes.emplace_back(path, std::move(intake));
 }
@@ -305,7 +306,7 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
     if (!file && !write_.dataset.empty() && read_.contains(entry)) write_.base = deliver_base();
   }
   if (file) write_.base = file->base;
-  forget_if_replaced(location.path);
+  if (is_resident_ && stamp_for_publisher(location) == 0) table_.forget_intakes(location.path);
   // On one machine only the publisher's sync matters.
   return {.instead = path_,
           .durability = host_.outlet() && is_shared() ? Durability::synced : Durability::cached,

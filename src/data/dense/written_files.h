@@ -116,7 +116,7 @@ class WrittenFiles {
   std::string entry_of(const std::string& path) const;
   void follow_links();
   std::uint64_t stamp_for_publisher(const files::Location& location) const;
-  bool forget_if_replaced(const std::string& path);
+  bool has_caller_changed(const std::string& path);
   std::string deliver_base();
   void record_write(bool is_delivered);
   void index(std::size_t place);

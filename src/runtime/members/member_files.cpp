@@ -117,7 +117,7 @@ void MemberFiles::make_copy(const Wrote& write, const std::string& path,
   TeamOfOne alone;
   dense::ArrayFiles writer(alone.team);
   Instance instance = instance_to_write(alone.team, write.values, write.region, array.element);
-  const files::DraftOptions options{.old = files::Location{write.location.path},
+  const files::DraftOptions options{.old = whole.with_loan({write.location.path}),
                                     .intakes = whole.intakes_for(write.location),
                                     .is_read_back = true};
   if (instance.is_sparse())
