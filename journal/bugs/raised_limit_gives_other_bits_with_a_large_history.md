@@ -6,7 +6,7 @@
 
 **Cause.** Whether an array starts sparse was judged from a loop's trips, at the tunable's first value. Storage decides how sums are grouped.
 
-**Fix.** A tunable is unknown to that judgement. Our first fix took its default, [which was wrong](small_set_limit_is_refused_for_its_defaults_memory.md).
+**Fix.** It is judged [at the defaults, and with each count at 1](tunable_makes_a_thin_array_dense.md). Our first fix took its default, [which was wrong](small_set_limit_is_refused_for_its_defaults_memory.md).
 
 **Cost.** A large history that such a loop fills may start sparse, as it does under `iterate while`. That was not timed.
 

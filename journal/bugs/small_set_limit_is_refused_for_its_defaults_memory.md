@@ -6,7 +6,7 @@
 
 **Cause.** [Our fix](raised_limit_gives_other_bits_with_a_large_history.md) chose storage by the default. We had guessed that unknown trips would make a vast history dense, but they are taken to be few.
 
-**Fix.** A tunable is unknown.
+**Fix.** We then took a tunable as unknown, [which was wrong too](tunable_makes_a_thin_array_dense.md).
 
 **Cost.** As there.
 

@@ -171,6 +171,12 @@ def test_a_short_trial_needs_no_room_for_the_default_limit(tessel):
     assert tessel("run", program, "-n", 2, "--set", "limit=10").stdout == "1500000\n"
 
 
+@pytest.mark.parametrize("stores", ["[0..limit, 0..limit] A = 1", "[0..10, 0..10] A = 1; if limit > 100 { A = 1 }"])
+def test_nor_does_a_tunable_make_a_thin_array_dense(tessel, stores):
+    program = tessel.write(f"tunable limit = 10\nvar A: [0..1_000_000, 0..1_000_000] f64\n{stores}\nprint sum(A)")
+    assert tessel("run", program, "-n", 1).stdout == "100\n"
+
+
 @pytest.mark.parametrize("declaration", ["tunable limit = 100", "tunable limit: int"])
 def test_a_historys_storage_does_not_depend_on_the_first_limit(tessel, declaration):
     program = tessel.write(declaration + """

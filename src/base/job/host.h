@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -83,8 +84,9 @@ struct Whereabouts {
   std::atomic<std::int64_t> moment;  // Counts the steps that it has begun.
   std::atomic<std::uint32_t> step;
   std::atomic<SourceSpot> spot;  // The last statement of the user's own that it has come to.
-  std::atomic<int>
-      member_thread;  // The id of one that runs a member, and waits for no other. Or 0.
+  /// For each `each`, from the outermost, the id of the thread that runs a member. It is 0 while
+  /// that waits for the thread that started it.
+  std::array<std::atomic<int>, 4> member_threads;
 };
 
 /// What a worker asks of whoever started it: the `tessel run` of a local job, or a node.

@@ -27,36 +27,39 @@ void add_family(pid_t pid, std::vector<std::filesystem::path>& threads) {
 
 }  // namespace
 
-bool Blockage::has_idled(pid_t pid, pid_t working, Idler& idler) {
+bool Blockage::has_idled(const std::vector<int>& chain, Idler& idler) {
   constexpr long long kWorkNs = 20'000'000;  // Less is only some thread's polling.
   std::vector<std::filesystem::path> threads;
-  add_family(pid, threads);
+  add_family(chain.front(), threads);
   std::map<std::string, Thread> before = std::exchange(idler.family, {});
   bool is_idle = false;
   long long worked_ns = 0;
   for (const std::filesystem::path& folder : threads) {
     auto known = before.extract(folder);
-    if (working != pid && folder.filename() == std::to_string(pid)) continue;
+    const int id = std::stoi(folder.filename());
+    if (id != chain.back() && std::ranges::count(chain, id) > 0) continue;
     Thread& thread = idler.family[folder] = known ? std::move(known.mapped()) : Thread();
     const long long ran_ns = running_time_ns(folder);
     long long since_ns = ran_ns - std::exchange(thread.ran_ns, ran_ns);
     if (known && since_ns > 0 && thread.spin.may_spin(folder)) since_ns = 0;
     worked_ns += std::abs(since_ns);
     // A kernel that keeps no such times gives 0.
-    if (folder.filename() == std::to_string(working)) is_idle = ran_ns > 0 && since_ns == 0;
+    if (id == chain.back()) is_idle = ran_ns > 0 && since_ns == 0;
   }
   for (const auto& [folder, ended] : before) worked_ns += ended.ran_ns;
   return is_idle && worked_ns < kWorkNs;
 }
 
 int Blockage::look_for_idlers(std::span<const int> pids,
-                              const std::map<int, int>& working_threads) {
+                              const std::map<int, std::vector<int>>& working_threads) {
   std::map<int, Idler> idlers;
   int most = 0;
   for (const int pid : pids) {
     Idler& idler = idlers[pid] = std::move(idlers_[pid]);
-    const int working = working_threads.contains(pid) ? working_threads.at(pid) : pid;
-    idler.looks = has_idled(pid, working, idler) ? idler.looks + 1 : 0;
+    std::vector chain{pid};
+    if (working_threads.contains(pid))
+      std::ranges::copy(working_threads.at(pid), std::back_inserter(chain));
+    idler.looks = has_idled(chain, idler) ? idler.looks + 1 : 0;
     most = std::max(most, idler.looks);
   }
   idlers_ = std::move(idlers);

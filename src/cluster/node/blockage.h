@@ -5,6 +5,7 @@
 #include <map>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "cluster/node/spin_watch.h"
 
@@ -19,8 +20,10 @@ class Blockage {
   /// For how many looks in a row one of these processes has not woken at all, nor have its other
   /// threads and its children been at work. That is how a lock or a dead server's socket shows.
   /// A thread that only spins counts as asleep.
-  /// A process may name a thread that does its work, while its main thread only serves others.
-  int look_for_idlers(std::span<const int> pids, const std::map<int, int>& working_threads = {});
+  /// A process may name threads of which the last does its work. Its main thread and the others
+  /// only serve that one.
+  int look_for_idlers(std::span<const int> pids,
+                      const std::map<int, std::vector<int>>& working_threads = {});
 
  private:
   struct Thread {
@@ -31,7 +34,7 @@ class Blockage {
     std::map<std::string, Thread> family;  // By a thread's folder in /proc.
     int looks = 0;
   };
-  static bool has_idled(pid_t pid, pid_t working, Idler& idler);
+  static bool has_idled(const std::vector<int>& chain, Idler& idler);
   std::map<int, Idler> idlers_;
 
   struct Sleeper {

@@ -268,13 +268,13 @@ void Crew::watch_workers() {
   const std::int64_t reached = iteration();
   const bool gets_on = std::exchange(epoch_->iteration_at_look, reached) != reached;
   std::vector<int> pids, awaited;
-  std::map<int, int> members;
+  std::map<int, std::vector<int>> members;
   for (int index = 0; index < count() && !gets_on; ++index) {
     pids.push_back(epoch_->workers->pids()[index]);
     const Board::Vitals& vitals = epoch_->board->vitals(index);
-    const int member = vitals.whereabouts.member_thread;
-    if (member != 0) members[pids.back()] = member;
-    if (member != 0 || !vitals.is_waiting()) awaited.push_back(pids.back());
+    for (const auto& thread : vitals.whereabouts.member_threads)
+      if (const int id = thread; id != 0) members[pids.back()].push_back(id);
+    if (members.contains(pids.back()) || !vitals.is_waiting()) awaited.push_back(pids.back());
   }
   epoch_->blocked_s =
       kSecondsPerLook *

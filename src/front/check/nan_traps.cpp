@@ -37,6 +37,17 @@ const Expr* read_of_matrix(const Expr& value) {
   return nullptr;
 }
 
+/// The same, but under no condition that might keep it inside its array, unless it is of `target`.
+const Expr* unguarded_read(const Expr& value, tree::ArrayId target) {
+  const Expr* const first = read_of_matrix(value);
+  if (first == nullptr || first == &value || first->id == target.value) return first;
+  if (value.op == Op::select || value.op == Op::logical_and || value.op == Op::logical_or)
+    return unguarded_read(value.operands[0], target);
+  for (const Expr& operand : value.operands)
+    if (const Expr* found = unguarded_read(operand, target)) return found;
+  return nullptr;
+}
+
 class Trapper {
  public:
   explicit Trapper(Context& context) : context_(context) {
@@ -302,8 +313,9 @@ class Trapper {
 
   /// Before a vast store. Whatever else it computes is tested after it.
   static Test at_nonzeros_read(const tree::Parallel& store, const Expr& test) {
-    const Expr* element = read_of_matrix(store.value);
-    if (!element && !store.domain.mask.empty()) element = read_of_matrix(store.domain.mask[0]);
+    const Expr* element = unguarded_read(store.value, store.array);
+    if (!element && !store.domain.mask.empty())
+      element = unguarded_read(store.domain.mask[0], store.array);
     if (!element) return std::nullopt;
     return both(compare(Op::not_equal, *element, zero_of(element->type)), test);
   }

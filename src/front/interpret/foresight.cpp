@@ -45,10 +45,7 @@ class Seer {
         program, [&](const Write& write, Span) { writes_paths_ |= write.file.name.empty(); });
     for (const Parameter& parameter : program.parameters) {
       const auto& [name, type, span] = program.variables[parameter.variable];
-      // Storage decides bits, so it may not depend on the value that a tunable starts with.
-      if (parameter.is_tunable)
-        given_[parameter.variable] = std::nullopt;
-      else if (const auto set = settings.parameters.find(name); set != settings.parameters.end())
+      if (const auto set = settings.parameters.find(name); set != settings.parameters.end())
         given_[parameter.variable] = parse_value(name, type, set->second);
     }
   }

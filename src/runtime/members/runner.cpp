@@ -17,6 +17,8 @@ transport::Tunnel tunnel_to_team(transport::Endpoint& endpoint, Teams teams) {
   return {endpoint, teams.leader_of(teams.team_of(endpoint.rank())), teams.size()};
 }
 
+thread_local std::span<std::atomic<int>> inner_places;
+
 }  // namespace
 
 /// All that the two threads share. An abandoned thread touches nothing else of the worker's.
@@ -24,6 +26,7 @@ struct Runner::Desk {
   using Reply = std::variant<Answer, std::vector<Rows>>;
 
   void serve() try {
+    if (!places.empty()) inner_places = places.subspan(1);
     MemberJob job(
         std::move(setting), std::move(mouth.value()),
         {[this](Finished finished) { post(std::move(finished)); },
@@ -45,7 +48,7 @@ struct Runner::Desk {
   }
 
   void show_thread(int id) const {
-    if (whereabouts != nullptr && !is_closed) whereabouts->member_thread = id;
+    if (!places.empty() && !is_closed) places.front() = id;
   }
 
   std::optional<Task> next_task() {
@@ -111,7 +114,7 @@ struct Runner::Desk {
   MemberJob::Setting setting;
   std::optional<transport::Tunnel::Mouth> mouth;
   std::function<void()> wake;
-  job::Whereabouts* whereabouts = nullptr;
+  std::span<std::atomic<int>> places;  // For this thread's id, and those of inner loops.
   std::atomic<bool> is_computing = false, has_news = false;
 
   std::mutex mutex;
@@ -127,7 +130,8 @@ struct Runner::Desk {
 Runner::Runner(Worker& worker, std::uint32_t body, Teams teams)
     : tunnel_(tunnel_to_team(worker.team.endpoint(), teams)), desk_(std::make_shared<Desk>()) {
   desk_->setting = MemberJob::setting_for(worker, body, teams);
-  desk_->whereabouts = worker.host.whereabouts();
+  job::Whereabouts* const whereabouts = worker.host.whereabouts();
+  desk_->places = whereabouts != nullptr ? whereabouts->member_threads : inner_places;
   desk_->mouth = tunnel_.open();
   desk_->wake = [&endpoint = worker.team.endpoint()] { endpoint.wake(endpoint.rank()); };
 }

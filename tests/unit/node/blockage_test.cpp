@@ -115,7 +115,13 @@ TEST(Blockage, CountsAWorkingThreadThatSleepsWhileTheMainOneIsBusy) {
     end.get_future().wait();
   });
   const int pids[] = {::getpid()};
-  const std::map<int, int> working{{pids[0], id.get_future().get()}};
+  std::promise<int> outer_id;
+  const std::jthread outer([&](const std::stop_token& stop) {
+    outer_id.set_value(::gettid());
+    while (!stop.stop_requested()) ::usleep(1);
+  });
+  const std::map<int, std::vector<int>> working{
+      {pids[0], {outer_id.get_future().get(), id.get_future().get()}}};
   Blockage blockage;
   int looks = 0;
   for (int more = 0; more < 20'000 && looks < 5; ++more) {
