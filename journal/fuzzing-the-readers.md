@@ -25,7 +25,7 @@ That ran on the ordinary build: a sanitized build of the whole command did not f
 ## What fuzzing cannot show
 A reader that gives wrong numbers does not crash. So each byte of the headers of ten small files was changed in up to six ways, about 4,900 files in all, and whatever Tessel accepted was compared with the format's own library.
 That found [wrong numbers from MATLAB files](bugs/matlab_header_is_believed.md), and showed that libmseed's crash was a wrong answer when the count was only a little too large. `.npy`, SEG-Y and MATLAB 4 agreed.
-[A damaged NetCDF-3 name](bugs/damaged_netcdf_3_name_gives_another_variable.md) gave another variable. One difference was left: the tests' `copy_array` looks at no entry of a Matrix Market file that claims no columns.
+[A damaged NetCDF-3 name](bugs/damaged_netcdf_3_name_gives_another_variable.md) gave another variable. And [a matrix that claimed no columns](bugs/matrix_market_without_columns_loses_its_entries.md) lost its entries.
 
 Wrong guess: that a crash inside a sandboxed library needs no fix, since it becomes a refusal. The same fault, a little smaller, was silent.
 That comparison also ran without a limit on memory, and the damaged MATLAB shapes took many gigabytes. Give it one.

@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** The last of `tests/files/test_damaged_headers.py`.
+**Test.** `test_two_netcdf_variables_cannot_have_one_name` in `tests/files/test_damaged_headers.py`.
 
 **Found by** [changing each byte of a header](../fuzzing-the-readers.md).

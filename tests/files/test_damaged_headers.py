@@ -42,3 +42,8 @@ def test_two_netcdf_variables_cannot_have_one_name(tmp_path):
             file.createVariable(name, "d", ["n"])[:] = 1
     path.write_bytes(path.read_bytes().replace(b"vs", b"vp"))
     assert "damaged" in refusal(f"{path}:vp", [1])
+
+
+def test_a_matrix_without_columns_has_no_entries(tmp_path):
+    (tmp_path / "a.mtx").write_text("%%MatrixMarket matrix coordinate real general\n3 0 1\n1 1 1.5\n")
+    assert "3 0 1" in refusal(tmp_path / "a.mtx", [None, None], by="boxes")

@@ -150,6 +150,8 @@ class MatrixMarket : public SparseSource {
     lines_ = !is_array_                       ? words.integer("a count of entries", 0, most)
              : symmetry_ == Symmetry::general ? shape[0] * shape[1]
                                               : shape[0] * (shape[0] + 1 - 2 * first_row(0)) / 2;
+    if (lines_ > 0 && std::min(shape[0], shape[1]) == 0)
+      words.fail("a shape with room for entries");
   }
 
   [[noreturn]] void wrong_count(std::int64_t found) const {

@@ -27,6 +27,8 @@ Initial initial_of(std::string_view cell) {
   return ((first | 32) >= 'a' && (first | 32) <= 'z') || first >= 0x80 ? kLetter : kOther;
 }
 
+bool is_flag(std::string_view cell) { return cell.size() == 1 && cell[0] >= 'A' && cell[0] <= 'Z'; }
+
 /// `,,` may set off groups of rows, or be a sample that is missing in every column.
 class EmptyRows {
  public:
@@ -250,14 +252,14 @@ class Audit {
   }
 
   /// Units, a heading or a footnote, which would be read as NaNs: it has no number, and has text
-  /// where the rows have numbers. One letter there is only a flag.
+  /// where the rows have numbers.
   void expect_no_heading(std::string_view row, LineNumber line) const {
     const std::string_view read = cells_[layout_.columns[0].index];
     if (starts_as_number(read) || std::ranges::any_of(cells_, is_number) ||
         layout_.reads_text(cells_))
       return;
     for (std::size_t i = 0; i < layout_.held.size(); ++i)
-      if (cells_[i].size() > 1 && is_text(cells_[i]) && layout_.held[i].is_numeric())
+      if (!is_flag(cells_[i]) && is_text(cells_[i]) && layout_.held[i].is_numeric())
         refuse_remark(row, line);
     const auto is_upper_header = [&](const std::string& title) {
       return title.starts_with(layout_.separator) && !is_blank(title);

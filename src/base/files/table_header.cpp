@@ -221,9 +221,14 @@ bool may_come_again(const Reading& reading, std::string_view title) {
          reading.are_words_of_a_title(cells);
 }
 
-/// Unlike the flag `M`, or the remark `(broken)`.
+/// Such as `km`, `[mbar]` or `(degC)`, unlike the flag `M` or the remark `(broken)`.
 bool is_surely_a_unit(std::string_view cell) {
-  if (is_unit(cell) && (cell[0] == '(' || cell[0] == '[')) cell = cell.substr(1, cell.size() - 2);
+  if (is_unit(cell) && (cell[0] == '(' || cell[0] == '[')) {
+    const bool is_square = cell[0] == '[';
+    cell = cell.substr(1, cell.size() - 2);
+    if (cell.empty() || cell.find(' ') != kNone || stands_for_a_number(cell)) return false;
+    if (is_square || cell.find_first_not_of("abcdefghijklmnopqrstuvwxyz", 1) != kNone) return true;
+  }
   return is_unit(cell) && cell.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ") != kNone;
 }
 
@@ -245,7 +250,7 @@ bool is_line_of_units(const Reading& reading, std::string_view line) {
       if (cell.find_first_of("0123456789") == 0) return false;
     } else if (reading.held[i].numbers || reading.reads_text(cells)) {
       has_unit |=
-          is_surely_a_unit(cell) ||
+          (is_surely_a_unit(cell) && (has_only_units || reading.reads_text(cells))) ||
           (has_only_units && is_unit(cell) &&
            (reading.reads_text(cells) || std::isalpha(static_cast<unsigned char>(cell[0])) == 0));
     } else {  // It is empty so far, and so may be a column of remarks.
