@@ -1,0 +1,11 @@
+# An input that crashes a library cannot be mended
+
+**Found by.** A check of a fix.
+
+**Showed.** A job on several machines was given up because a file made its C function abort. The mended file was then refused.
+
+**Cause.** Not confirmed: the saves between the crashes probably list inputs that only lost epochs had read.
+
+**Not yet fixed.** Nothing was tried.
+
+**Test.** None yet.
