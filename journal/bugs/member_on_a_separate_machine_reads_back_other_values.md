@@ -6,8 +6,8 @@
 
 **Cause.** Its private copy was made without the old file, which its machine lacks.
 
-**Fix.** It borrows that, as the job does.
+**Fix.** It borrows that, as the job does. For NetCDF that was not enough: with a file on loan, the HDF5 process took every read for one of that file, those of the copy too.
 
 **Cost.** None.
 
-**Test.** `test_a_member_reads_back_a_table_in_the_order_of_its_old_columns` in `tests/files/test_writing_what_is_lent.py`.
+**Test.** `test_a_member_reads_back_a_table_in_the_order_of_its_old_columns`, and the next, in `tests/files/test_writing_what_is_lent.py`.

@@ -384,3 +384,13 @@ def test_a_finished_job_knows_its_datasets_as_they_are_merged(tessel, tmp_path, 
         tessel("run", program, way, 2, "--job", "job")
         with h5py.File(tmp_path / "c.h5") as file:
             assert file["v"][:].tolist() == [1, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stored_write_after_a_real_one_depends_on_timing.md")
+def test_stored_numbers_after_real_ones_mean_the_same_however_the_program_runs(tessel, tmp_path):
+    program = tessel.write('write 1.0 to "m.nc:v"\nwrite 3 to "m.nc:v,stored"\ninput v: [0..1] f64 from "m.nc"\nprint v[0]')
+    seen = set()
+    for way in ["--interpret"], ["-n", 1]:
+        variable_in(tmp_path / "m.nc", "i2", [1], scale_factor=0.5)
+        seen.add(tessel("run", program, *way).stdout)
+    assert len(seen) == 1

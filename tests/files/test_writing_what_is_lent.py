@@ -1,6 +1,7 @@
 """A job that writes to files of the submitter's, and also borrows them, loses no input and reads no old values."""
 
 import h5py
+import netCDF4
 import numpy as np
 import pytest
 from machines import machines  # noqa: F401
@@ -54,3 +55,10 @@ def test_a_member_reads_back_a_table_in_the_order_of_its_old_columns(run):
     (run.data / "t.csv").write_text("y,x\n2,1\n")
     member = 'write t to "t.csv"\ninput cells: [0..1, 0..2] f64 from "t.csv"\nprint cells[0, 0]'
     assert run(f'input t: [0..1] (x: f64, y: f64) from "t.csv"\neach k in 0..1 {{ {member} }}').stdout == "2\n"
+
+
+def test_and_integers_with_their_old_mark_for_missing_values(run):
+    with netCDF4.Dataset(run.data / "m.nc", "w") as file:
+        file.createDimension("x", 1)
+        file.createVariable("v", "i4", ["x"], fill_value=-9)
+    assert run('each k in 0..1 { write k - 9 to "m.nc:v"\ninput v: [0..1] f64 from "m.nc"\nprint v[0] }').stdout == "nan\n"

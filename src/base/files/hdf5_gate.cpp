@@ -46,6 +46,13 @@ bool is_borrowed(const std::string& path) {
   return state().stand_in && state().stand_in.name() == path;
 }
 
+bool is_stand_in(int file) {
+  struct stat own {};
+  struct stat other {};
+  return state().stand_in && fstat(file, &own) == 0 && fstat(state().stand_in.get(), &other) == 0 &&
+         own.st_dev == other.st_dev && own.st_ino == other.st_ino;
+}
+
 fs::path normal(const fs::path& path) { return fs::absolute(path).lexically_normal(); }
 
 [[noreturn]] void cannot_open(const std::string& path) {
@@ -112,7 +119,7 @@ int open_for_library(const char* path, int flags, ...) {
 
 /// The library takes a source that it fails to read for one that is missing.
 ssize_t read_for_library(int file, void* into, std::size_t bytes, off_t offset) {
-  if (state().stand_in) {
+  if (is_stand_in(file)) {
     const std::string lent =
         Sandbox::ask_parent(encoding::encode(Runs{offset, std::int64_t(bytes)}));
     return ssize_t(lent.copy(static_cast<char*>(into), bytes));

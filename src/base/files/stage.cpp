@@ -93,11 +93,12 @@ void rescue_if_written_to(const fs::path& file) {
 
 /// On a file server, another boot may be another machine's.
 void remove_abandoned(const FileDescriptor& opened, const std::string& directory) {
-  for (const fs::path& path : own_folders_in(directory, ".tessel-run.")) {
+  for (const fs::path& path : own_folders_in(directory, ".")) {
+    const std::string name = path.filename();
+    if (!name.starts_with(".tessel-run.") && !name.starts_with(".partial-run.")) continue;
     unsigned boot = 0, space = 0;
     int pid = 0;
-    if (std::sscanf(path.filename().c_str(), ".tessel-run.%x.%x.%d.", &boot, &space, &pid) != 3)
-      continue;
+    if (std::sscanf(name.c_str(), ".%*[a-z]-run.%x.%x.%d.", &boot, &space, &pid) != 3) continue;
     const bool is_gone = boot == own_boot() ? space == own_namespace() && pid > 0 &&
                                                   kill(pid, 0) < 0 && errno == ESRCH
                                             : is_on_own_disk(opened) || has_lost_its_heir(path);
