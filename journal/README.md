@@ -189,6 +189,6 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [The size of the source](the-size-of-the-source.md) | It was not to grow, and grew by over a quarter. The design's counts, and a newcomer's trial |
 | [Loosened fault tests](loosened-fault-tests.md) | Of eleven, most are put back or replaced, and each of the others has its reason |
 | [Searching 0.2.0, and its fixes](searching-0.2.0.md) | Checks of fixes found more bugs than the searches of the release did |
-| [Searching the restructured code](searching-the-restructured-code.md) | The searches were not dry, and checks of fixes again found as many |
+| [Searching the restructured code](searching-the-restructured-code.md) | The searches were not dry, and checks of fixes again found more |
 | Leads about [the language](leads-about-the-language.md) and [stored jobs](leads-on-stored-jobs.md) | Each suspicion, with its verdict |
 | [Fuzzing the readers](fuzzing-the-readers.md) | Our own parsers, under ASan and UBSan |

@@ -17,5 +17,5 @@ To try the old checks, 16 seeds of `cleaned` weather and 16 of `preempted` ran o
 | 9 | A node could die of SIGTERM after it had reported its stop | Put back | No node did in the 32 runs. Nothing was changed for a node that is leaving, so a campaign may find it again |
 | | So could a command | **Still accepted** | With the old check 12 of 16 `preempted` runs failed. The command dies of SIGTERM as a rule, and the job's stop does not rest on it: those runs had no other finding. That weather is later than 3fed95f2 |
 | | A job that had just finished was not run again on empty disks | Replaced | Half of such runs keep their disks and every check. In the others the disks are erased again, and the lines and final files are checked. Saves may then go back, since a job that finishes archives nothing, and both copies are gone. Seeds 716041 and 725030 pass without that excuse, but in one run each, which need not have met the race |
-| 10 | `fences.pml` and the referee's rule for writers are gone | **Not reached** | They modelled fences, which no longer exist, and `publisher.pml` has both their rules. It still has one file and no HDF5 merge, and no simulated schedule has outputs |
+| 10 | `fences.pml` and the referee's rule for writers are gone | Replaced | They modelled fences, which no longer exist, and `publisher.pml` has both their rules. It still has one file and no HDF5 merge, but [the simulated histories](one-history.md) now run the real publisher |
 | 11 | Seed 50899649 passes without its fix | Replaced | A seed names a schedule only for one simulator. `AWokenCoordinatorListsNoMachines` scripts the case, and [was found to fail without the fix](checking-the-promises.md). It was seen to fail so again at d32bb35f |

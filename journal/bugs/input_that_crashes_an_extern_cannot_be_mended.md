@@ -8,4 +8,4 @@
 
 **Not yet fixed.** Nothing was tried.
 
-**Test.** None yet.
+**Test.** `test_an_input_that_made_a_library_abort_can_be_mended` in `tests/launch/test_mending.py`, expected to fail.

@@ -20,7 +20,7 @@ We had foreseen the first and thought it the lesser harm, but missed the other t
 **Cost.** An inner loop has one more round for every 20 ms or 256 trips. A loop of one multiplication and one remainder takes a tenth longer; our first strips, which counted in the frame, took twice as long. Of 599 programs, 2 have another plan.
 
 **Open.**
-- A loop is not saved before its trip's last use of a tunable. To avoid that, read the tunable into a `let` at the trip's start.
+- A loop is not saved before its trip's last use of a tunable. Reading the tunable into a `let` at the trip's start avoids that, [but has a bug of its own](lower_dt_read_into_a_let_cannot_mend_its_trip.md).
 - In a program with tunables, a loop that ends no iteration is not saved after the last iteration. That save would replace the checkpoint from which a raised limit goes on. Only loops without arrays are affected, since the others count.
 - Inside another loop, a loop without arrays or externs loses its offer to a reduction that is under way, unless its range is written in numbers. It is nearly always short, and a round in every iteration would cost more.
 

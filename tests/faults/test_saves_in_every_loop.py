@@ -60,6 +60,21 @@ def test_a_lower_step_mends_a_slow_trip_that_has_gone_wrong(tessel):
     assert tessel(*command, "--set", "step=1").stdout == "80\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lower_dt_read_into_a_let_cannot_mend_its_trip.md")
+def test_also_if_the_trip_reads_it_only_at_its_start(tessel):
+    program = write(tessel, """tunable step = 2
+        var u: [0..1] int
+        iterate pass in 0..1 {
+          let own = step + pass
+          for k in 0..160 { u += own; assert nap(50000 * (own - 1)) == 0 }
+          assert sum(u) <= 160
+        }
+        print sum(u)""")
+    command = ["run", program, "-n", 2, "--save-period", 1, *SAVED]
+    tessel(*command, status=1)
+    assert tessel(*command, "--set", "step=1").stdout == "160\n"
+
+
 UNDERRATED = """param work = 1000000
     fn dear(x: f64) -> f64 { var y = x; for k in 0..work { y = 3.9 * y * (1 - y) }; return y }
     var u: dense [0..KEPT] f64 = 0.3

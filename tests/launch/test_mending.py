@@ -108,3 +108,17 @@ def test_a_change_cuts_no_line_of_a_save_that_was_under_way(tessel):
     tessel(*command, status=1)
     lines = tessel(*command, "--set", "bad=-1").stdout.replace(" " + "x" * 9000, "").splitlines()
     assert lines == [f"{k} {25 if k < 25 else -1}" for k in range(30) for _ in range(20)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/input_that_crashes_an_extern_cannot_be_mended.md")
+def test_an_input_that_made_a_library_abort_can_be_mended(tessel, tmp_path):
+    source = tessel.write("#include <stdlib.h>\ndouble checked(double x) { if (x > 9) abort(); return x; }", "checked.c")
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", tmp_path / "checked.so"], check=True)
+    tessel.write('extern fn checked(x: f64) -> f64 from "./checked.so"\n'
+                 'for day in 0..60 { input u: [0..9] f64 from "day{day}.npy"; print sum(checked(u)) }')
+    for day in range(60):
+        np.save(tmp_path / f"day{day}", np.full(9, 10.0 if day == 45 else 1.0))
+    command = ["run", "program.tsl", "-n", 2, "--job", "job", *SIMULATED]
+    tessel(*command, status=70)
+    np.save(tmp_path / "day45", np.ones(9))
+    tessel(*command)

@@ -137,10 +137,13 @@ void expect_no_row_names(TopLines& top, std::size_t index, const TableLayout& la
   const auto named = std::ssize(names) - std::ranges::count(names, "");
   if (named + 1 != std::int64_t(layout.width)) return;
   const bool is_quoted = row.starts_with('"') && std::ranges::count(row, '"') <= 2 * named;
-  const auto ends_in_a_value = [&](std::string_view line) { return line[line.find_last_not_of(' ')] != layout.separator; };
+  const auto ends_in_a_value = [&](std::string_view line) {
+    return line[line.find_last_not_of(' ')] != layout.separator;
+  };
   const bool is_list = named > 1 && layout.separator != ' ' &&
                        above.find(std::string{layout.separator, ' '}) == kNone;
-  if (names[0].empty() || names[0] == "V1" || is_quoted || (is_list && !names.back().empty() && std::ranges::any_of(rows, ends_in_a_value)))
+  if (names[0].empty() || names[0] == "V1" || is_quoted ||
+      (is_list && !names.back().empty() && std::ranges::any_of(rows, ends_in_a_value)))
     throw Malformed(fmt::format(
         "line {} has no name for the first column, which may only number the rows, as pandas and R "
         "do. Add :row_names=skip to the path if so, and otherwise :row_names=none",

@@ -285,10 +285,13 @@ void Ledger::require_one_state() const {
   const life::JobState facts = book_.state();
   if (record.value("changes", facts.changes_made()) >= facts.changes_made()) return;
   // A power cut may bring the summary of an earlier end back, but not its lines.
-  const bool has_closing_lines = record.value("closing_lines", 0) > 0 && folder_->read(kLogLength) == record.value("log_length", "");
+  const bool has_closing_lines = record.value("closing_lines", 0) > 0 &&
+                                 folder_->read(kLogLength) == record.value("log_length", "");
   if (!facts.finish && !has_closing_lines) return;
-  throw Refusal(fmt::format(
-      "{} has parts of two states of its job, as if a backup had been unpacked over it. Remove it, and restore it from one backup", folder_->path()));
+  throw Refusal(
+      fmt::format("{} has parts of two states of its job, as if a backup had been unpacked over "
+                  "it. Remove it, and restore it from one backup",
+                  folder_->path()));
 }
 
 void Ledger::set_summary(const job::Summary& summary, Durability durability) const {
@@ -346,8 +349,8 @@ void Ledger::clear() const {
   inputs().clear();
   node::forget_moves(*folder_);
   clear_log();
-  for (const char* name :
-       {"summary.json", "outputs.earlier", "inputs.doubted", "inputs.last", kEvents, Frontier::kName})
+  for (const char* name : {"summary.json", "outputs.earlier", "inputs.doubted", "inputs.last",
+                           kEvents, Frontier::kName})
     folder_->remove(name);
 }
 

@@ -2,14 +2,14 @@
 
 #include <unistd.h>
 
+#include <fcntl.h>
 #include <csignal>
 #include <thread>
-#include <fcntl.h>
 
+#include "base/files/fingerprint.h"
 #include "base/job/caller.h"
 #include "cluster/launch/ledger.h"
 #include "cluster/node/workers/worker_messages.h"
-#include "base/files/fingerprint.h"
 
 namespace tessel::launch {
 

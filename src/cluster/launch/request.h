@@ -54,9 +54,9 @@ struct Request {
   life::Limits limits;               // Those of them that end loops.
   /// What the command sets them to. `settle` gives `job.parameters` those that the job began with.
   std::map<std::string, std::string> tuned;
-  bool has_tuned = false;  // It has asked for those, and never does so again.
+  bool has_tuned = false;        // It has asked for those, and never does so again.
   bool joins_batch_job = false;  // It has no machines of its own.
-  std::string batch_note;  // See batch_job.h.
+  std::string batch_note;        // See batch_job.h.
   bool fuses = true, flushes_subnormals = false, traps_nan = false;
   std::uint64_t program_hash = 0;        // Of its text and its imports'.
   std::int64_t expected_iterations = 0;  // At most, or 0 if that cannot be told beforehand.

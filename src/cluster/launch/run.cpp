@@ -151,9 +151,11 @@ class Visit {
       return Outcome{ExitStatus::try_later, ledger_.state().value_or(RunState{}).reason};
     }
     // Its keeper could start no node, and would stand in the way of the next allocation's.
-    if (lock_ && request_.joins_batch_job && !live_status(ledger_) && !(viewer_ && ledger_.finished_as())) {
+    if (lock_ && request_.joins_batch_job && !live_status(ledger_) &&
+        !(viewer_ && ledger_.finished_as())) {
       if (viewer_) viewer_->read_log();
-      return Outcome{ExitStatus::try_later, "the batch job has gone; submit it again, unless it has been requeued"};
+      return Outcome{ExitStatus::try_later,
+                     "the batch job has gone; submit it again, unless it has been requeued"};
     }
     std::optional<Json> earlier = ledger_.description();
     if (!lock_ && !earlier) return kGone;
@@ -337,7 +339,8 @@ class Visit {
       Display display(request_);
       display.print(log.substr(std::min<std::size_t>(shown_bytes_, log.size())));
       if (const auto missing = request_.keeps_points() ? missing_input(ledger_) : std::nullopt)
-        display.say(fmt::format("these results rest on {}, which is no longer there", missing->description()));
+        display.say(fmt::format("these results rest on {}, which is no longer there",
+                                missing->description()));
       display.say(fmt::format("the job finished earlier; remove {} to run it afresh",
                               ledger_.directory().string()));
     }

@@ -183,7 +183,9 @@ protocol::Witness JobState::last_save() const {
 }
 
 std::int64_t JobState::changes_made() const {
-  return std::ranges::count_if(tunings, [](const auto& one) { return std::get<Tuned>(one.second.what).applied.has_value(); });
+  return std::ranges::count_if(tunings, [](const auto& one) {
+    return std::get<Tuned>(one.second.what).applied.has_value();
+  });
 }
 
 JobState fold(std::vector<Fact> facts, JobId job) {
