@@ -72,7 +72,9 @@ The million seeds from 2,000,000 on gave nine complaints. One was the last of th
 
 `tests/faults/test_simulated_histories.py` takes 15 fixes out, one at a time, and the simulator must object.
 
-The referee excuses two things, which the system cannot tell or do:
+The referee excuses four things. An independent reading found the first two wider than they need be, and they have not been narrowed yet.
+- An output that the user removed need not be made again, even if the job had finished. Without that last part, 3,000 seeds were clean.
+- After a restore that parts the directories while files wait to be put back, no final check is made. One seed of 3,000 needs that. And files of an earlier history may stay, unnamed, after a run from the start.
 - A count gives away only an output directory that is behind the publisher's present log. One that is ahead of it, or from before the job's last finish, passes for one that its user has changed. The status is then 0, and the referee demands that each wrong file be named.
 - If others add to an HDF5 file that a job wrote as it failed, and the job is then resumed without a change, those writes stand. A later change follows them, which may be too late.
 

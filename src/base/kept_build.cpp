@@ -228,6 +228,11 @@ std::vector<std::string> held_directories(const std::string& prefix) try {
   return {};
 }
 
+std::string command_for_local_node() {
+  const auto kept = kInstallation.is_bundle() ? kept_command(version()) : std::nullopt;
+  return kept && ::access(kept->c_str(), X_OK) == 0 ? *kept : command_of_this_build();
+}
+
 std::string command_for_child() {
   return kInstallation.is_bundle() ? command_of_this_build() : kSelf;
 }

@@ -26,6 +26,8 @@ std::string kept_command_in_shell();
 /// As `command_of_this_build`, for a child of this process, which can do without either unless this
 /// is a bundle.
 std::string command_for_child();
+/// For a node on this machine. A bundle is unpacked file by file, so its kept copy is the surer.
+std::string command_for_local_node();
 
 /// The directories of the jobs for which this build is kept, and whose names start with `prefix`.
 std::vector<std::string> held_directories(const std::string& prefix);

@@ -48,7 +48,9 @@ Words node_options(const Request& request, const std::string& name,
 }
 
 Words node_words(const Request& request, const std::string& name) {
-  Words words = {command_of_this_build(), "node", "--join", request.job_directory};
+  const bool is_local = request.machines.launcher == Launcher::simulated;
+  Words words = {is_local ? command_for_local_node() : command_of_this_build(), "node", "--join",
+                 request.job_directory};
   std::ranges::copy(node_options(request, name), std::back_inserter(words));
   return words;
 }
