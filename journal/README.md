@@ -132,7 +132,8 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Format numbers and build ids](format-numbers-and-build-ids.md) | A build is known by a hash of its sources, and one number gives the format of all that is stored |
 | [Keeping the build](keeping-the-build.md) | One copy for each user and build; a newer command hands over to it |
 | [A moved project](a-moved-project.md) | Nothing stored is rewritten; each reader translates the paths |
-| [One history](one-history.md) | A change follows all that was shown or published, and one machine shares the keeper's rules. The simulator does not run these yet |
+| [One history](one-history.md) | A change follows all that was shown or published, and one machine shares the keeper's rules |
+| [Where the promises end](where-the-promises-end.md) | Each place where the manual of 0.2.0 promised less than the brief: its fix, or why it stays |
 
 ## Files
 | Entry | Outcome |

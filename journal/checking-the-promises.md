@@ -177,7 +177,7 @@ One `hail` run was not judged, since the new pacer gave it 300 recoveries and th
 
 ## The result at release 0.1.0
 
-Three more checkers, who wrote none of Tessel, repeated the check against [the frozen list](../tests/promises/PROMISES.md), on fresh seeds (from 10000000) and at a load of up to 470. `pc` is the reviewers' harness, and `tp` is ours.
+Three more checkers, who wrote none of Tessel, repeated the check against [the list](../tests/promises/PROMISES.md), as it then was, on fresh seeds (from 10000000) and at a load of up to 470. `pc` is the reviewers' harness, and `tp` is ours.
 *Own* is `pc` with a checker of the first one's own, and with lossy, narrow, resetting and firewalled links, a wrong MTU, limits on files, and rotten stores. In some of its runs a fault stays until the job has got past it.
 
 | Runs (of those, struck) | `pc` | `tp` | `aimed.py` | Own | 1,000 processes | Reproducers that pass | New findings |
@@ -196,7 +196,7 @@ Every finding cost only time. Most were one machine's lasting trouble, charged t
 
 ## The third result after the review
 
-A further checker, who wrote none of Tessel, repeated the check against [the frozen list](../tests/promises/PROMISES.md), on fresh seeds (from 8000000) and at a load of 130 to 280. `pc` is the reviewers' harness, and `tp` is ours.
+A further checker, who wrote none of Tessel, repeated the check against [the list](../tests/promises/PROMISES.md), as it then was, on fresh seeds (from 8000000) and at a load of 130 to 280. `pc` is the reviewers' harness, and `tp` is ours.
 - *Newest paths* is `pc` on five new programs: loops that fetch entries, keyed reductions that share rounds, sparse storage that is chosen and that changes, and HDF5 and NetCDF outputs. They are held to NumPy, and to an undisturbed run's bytes.
 - *Mixes* are random loops of such statements, in floats, held to the same. Each is killed or stopped five times, and resumes on other processes and threads, often from its archive alone.
 - *Harsher* is `pc` with faults that it never draws: those of the check before, ssh hosts that reboot under `--accept-older`, stops that meet erased disks and splits, and a frozen keeper while disks are put back.
@@ -240,7 +240,7 @@ and that a loss of 51 is still seen. Two real losses of over 150 were caught too
 
 ## The second result after the review
 
-Someone else who wrote none of Tessel repeated the check against [the frozen list](../tests/promises/PROMISES.md), on fresh seeds and at a load of 100 to 600. `pc` is the reviewers' harness (seeds from 2000000), and `tp` is ours (from 3000000).
+Someone else who wrote none of Tessel repeated the check against [the list](../tests/promises/PROMISES.md), as it then was, on fresh seeds and at a load of 100 to 600. `pc` is the reviewers' harness (seeds from 2000000), and `tp` is ours (from 3000000).
 *Harsher* is `pc` with faults that it never draws: the submitter's disk rolled back, emptied or failing, new addresses, swapped, cloned and rotten disks, garbled packets, one process frozen, a keeper killed during a stop, and finished jobs run again.
 
 | Runs (of those, struck) | `pc` | `tp` | Harsher | 1,000 processes | Reproducers that pass | Findings |
