@@ -39,6 +39,16 @@ Element parsed(const Element& wanted) {
   return element;
 }
 
+/// From 0. Nothing if `word` is another option.
+std::optional<std::size_t> line_index_in(const std::string& word, std::string_view option) {
+  Scanner rest{word};
+  if (!rest.take(option)) return std::nullopt;
+  std::int64_t line = 0;
+  if (!rest.take_number(line) || !rest.at_end() || line < 1)
+    throw Malformed(fmt::format("expected a line's number, as in {}3, but found {}", option, word));
+  return line - 1;
+}
+
 class Table : public BufferedSource {
  public:
   Table(std::unique_ptr<ByteSource> contents, const std::string& choices, const Type& wanted)
@@ -107,11 +117,10 @@ class Table : public BufferedSource {
         stated_.has_comments = word == "comments=skip";
       } else if (word == "header=none" || word == "header=numbers") {
         stated_.has_column_numbers = word == "header=numbers";
-      } else if (Scanner rest{word}; rest.take("header=line")) {
-        std::int64_t line = 0;
-        if (!rest.take_number(line) || !rest.at_end() || line < 1)
-          throw Malformed("expected a line's number, as in header=line3, but found " + word);
-        stated_.header_index = line - 1;
+      } else if (const auto header = line_index_in(word, "header=line")) {
+        stated_.header_index = header;
+      } else if (const auto units = line_index_in(word, "units=line")) {
+        stated_.units_index = units;
       } else if (word == "row_names=none" || word == "row_names=skip") {
         stated_.has_row_names = word == "row_names=skip";
       } else if (word == "totals=none") {

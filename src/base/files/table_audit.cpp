@@ -251,9 +251,10 @@ class Audit {
     return true;
   }
 
-  /// Units, a heading or a footnote, which would be read as NaNs: it has no number, and has text
+  /// A heading or a footnote, which would be read as NaNs: it has no number, and has text
   /// where the rows have numbers.
   void expect_no_heading(std::string_view row, LineNumber line) const {
+    if (line == layout_.doubtful_line) refuse_first_row(row, line);
     const std::string_view read = cells_[layout_.columns[0].index];
     if (starts_as_number(read) || std::ranges::any_of(cells_, is_number) ||
         layout_.reads_text(cells_))
@@ -261,15 +262,6 @@ class Audit {
     for (std::size_t i = 0; i < layout_.held.size(); ++i)
       if (!is_flag(cells_[i]) && is_text(cells_[i]) && layout_.held[i].is_numeric())
         refuse_remark(row, line);
-    const auto is_upper_header = [&](const std::string& title) {
-      return title.starts_with(layout_.separator) && !is_blank(title);
-    };
-    // Below a header of two lines, pandas gives the index's name a line of its own.
-    if (layout_.rows == 0 && !layout_.names.empty() && layout_.names[0].empty() &&
-        is_text(cells_[0]) &&
-        std::ranges::all_of(std::span(cells_).subspan(1), &std::string_view::empty) &&
-        std::ranges::any_of(layout_.titles, is_upper_header))
-      refuse_remark(row, line);
   }
 
   /// A title that could be a row without values begins a joined file only if the header follows.
@@ -277,13 +269,20 @@ class Audit {
     split_cells(text, layout_.separator, cells_);
     if (text == layout_.header)
       lone_title_ = {};
-    else if (text != layout_.units && !is_comment(text) && layout_.fits(cells_) &&
-             !layout_.reads_text(cells_))
+    else if (!layout_.units.contains(text) && !layout_.is_rule(text) && !is_comment(text) &&
+             layout_.fits(cells_) && !layout_.reads_text(cells_))
       lone_title_ = {std::string(text), line};
   }
 
   void expect_no_lone_title() const {
     if (lone_title_.second != 0) refuse_remark(lone_title_.first, lone_title_.second);
+  }
+
+  [[noreturn]] void refuse_first_row(std::string_view row, LineNumber line) const {
+    throw Malformed(fmt::format(
+        "line {0}, \"{1:.80}\", may be a row without values, or may go with the header, as units "
+        "do. To skip it, add :units=line{0} to the path. If it is a row, {2}add :empty_rows=nan",
+        line, row, layout_.reads_text(cells_) ? "empty the cells that lack a number, and " : ""));
   }
 
   [[noreturn]] static void refuse_remark(std::string_view row, LineNumber line) {

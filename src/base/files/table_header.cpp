@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/files/table_doubts.h"
+#include "base/files/table_units.h"
 #include "base/files/table_words.h"
 
 namespace tessel::files {
@@ -168,10 +169,15 @@ class Search {
     } else if (!suits_the_rows(reading)) {
       if (!misfit_ || reading.agreement >= misfit_->agreement) misfit_ = std::move(reading);
     } else {
-      // Below any other header, this line would be neither a row nor a comment.
+      // Below any other header, this line would be neither a row nor a comment. But `K,GPa` may be
+      // the units of `T,K`.
+      const bool may_be_units = std::ranges::all_of(reading.names, [](const std::string& name) {
+        return unit_in(name) != Unit::none || says_no_unit(name) || says_units(name);
+      });
       if (!is_comment(reading.header))
         std::erase_if(headers_, [&](const Reading& above) {
-          return is_comment(above.header) || std::ranges::none_of(reading.names, is_number);
+          return is_comment(above.header) ||
+                 (!may_be_units && std::ranges::none_of(reading.names, is_number));
         });
       headers_.push_back(std::move(reading));
     }
@@ -221,45 +227,6 @@ bool may_come_again(const Reading& reading, std::string_view title) {
          reading.are_words_of_a_title(cells);
 }
 
-/// Such as `km`, `[mbar]` or `(degC)`, unlike the flag `M` or the remark `(broken)`.
-bool is_surely_a_unit(std::string_view cell) {
-  if (is_unit(cell) && (cell[0] == '(' || cell[0] == '[')) {
-    const bool is_square = cell[0] == '[';
-    cell = cell.substr(1, cell.size() - 2);
-    if (cell.empty() || cell.find(' ') != kNone || stands_for_a_number(cell)) return false;
-    if (is_square || cell.find_first_not_of("abcdefghijklmnopqrstuvwxyz", 1) != kNone) return true;
-  }
-  return is_unit(cell) && cell.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ") != kNone;
-}
-
-/// It has no number or date, and has a unit where the rows have numbers. If that might be a flag or
-/// a remark, the line must have nothing but such units.
-bool is_line_of_units(const Reading& reading, std::string_view line) {
-  const Cells cells = cells_of(line, reading.separator);
-  if (is_blank(line) || std::ranges::any_of(cells, is_number)) return false;
-  const auto is_unit_or_none = [](std::string_view cell) {
-    return cell.empty() || cell == "-" || is_unit(cell);
-  };
-  if (!reading.fits(cells)) return !cells.empty() && std::ranges::all_of(cells, is_unit_or_none);
-  const bool has_only_units = std::ranges::all_of(cells, is_unit_or_none);
-  const bool has_numbers = std::ranges::any_of(reading.held, &TableLayout::Held::numbers);
-  bool has_unit = false;
-  for (std::size_t i = 0; i < reading.width; ++i) {
-    const std::string_view cell = cells[i];
-    if (reading.held[i].text) {
-      if (cell.find_first_of("0123456789") == 0) return false;
-    } else if (reading.held[i].numbers || reading.reads_text(cells)) {
-      has_unit |=
-          (is_surely_a_unit(cell) && (has_only_units || reading.reads_text(cells))) ||
-          (has_only_units && is_unit(cell) &&
-           (reading.reads_text(cells) || std::isalpha(static_cast<unsigned char>(cell[0])) == 0));
-    } else {  // It is empty so far, and so may be a column of remarks.
-      has_unit |= has_only_units && has_numbers && cell.size() > 1 && is_surely_a_unit(cell);
-    }
-  }
-  return has_unit;
-}
-
 }  // namespace
 
 TableCursor::Place find_header(TopLines& top, TableLayout& layout) {
@@ -271,18 +238,8 @@ TableCursor::Place find_header(TopLines& top, TableLayout& layout) {
   for (std::size_t index = 0; index < reading.index; ++index)
     if (const std::string& text = top.at(index)->text; may_come_again(reading, text))
       reading.titles.insert(text);
-  std::size_t last = reading.index;
-  for (; top.at(last + 1) != nullptr; ++last) {
-    const std::string& next = top.at(last + 1)->text;
-    if (reading.is_rule(next))
-      reading.titles.insert(next);
-    else if (reading.units.empty() && is_line_of_units(reading, next))
-      reading.units = next;
-    else
-      break;
-  }
   layout = static_cast<const TableLayout&>(reading);
-  return top.at(last)->after;
+  return find_units(top, reading.index, layout);
 }
 
 }  // namespace tessel::files

@@ -20,7 +20,7 @@ TableLayout::Role TableLayout::role_of(std::string_view line) const {
   if (is_blank(line))
     return stated.keeps_empty_rows == true && (width == 1 || is_empty_row(line)) ? Role::row
                                                                                  : Role::blank;
-  if (line == header || line == units || titles.contains(line)) return Role::header;
+  if (line == header || units.contains(line) || titles.contains(line)) return Role::header;
   return stated.has_comments != false && is_comment(line) ? Role::comment : Role::row;
 }
 
@@ -76,6 +76,7 @@ void TableLayout::note_kinds(std::span<const std::string_view> lines) {
     for (std::size_t i = 0; i < width; ++i) {
       held[i].numbers |= is_number(cells[i]);
       held[i].text |= is_text(cells[i]);
+      held[i].words |= is_word(cells[i]);
       held[i].gaps |= is_missing(cells[i]);
       held[i].four_digits |=
           cells[i].size() == 4 && cells[i].find_first_not_of("0123456789") == line.npos;

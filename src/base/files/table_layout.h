@@ -1,7 +1,8 @@
 // Finds a table's header, separator and rows, and keeps no values. Every line is accounted for:
 //
-//   titles, the header, its units   table_header.h, or table_numbers.h if no column is named
-//   rows and comments               table_audit.h
+//   titles and the header   table_header.h, or table_numbers.h if no column is named
+//   units                   table_units.h
+//   rows and comments       table_audit.h
 //
 // The rows decide: their separator, their width, and the kinds of cell that each column holds.
 // Where a line can be read in two ways that give other values, it is Malformed, and the message
@@ -28,10 +29,12 @@ struct TableLayout {
     std::optional<bool> keeps_empty_rows, has_comments, has_column_numbers, has_row_names;
     bool may_have_totals = true;
     std::optional<std::size_t> header_index;  // Of its line, from 0. All above it is skipped.
+    std::optional<std::size_t> units_index;   // All from the header down to it is skipped.
   };
   /// What a column holds in the first rows.
   struct Held {
     bool numbers = false, text = false, gaps = false;
+    bool words = false;        // Text that is neither a date nor in the place of a number.
     bool four_digits = false;  // As a year has.
     bool is_numeric() const { return numbers && !text; }
   };
@@ -40,8 +43,10 @@ struct TableLayout {
 
   std::vector<Column> columns;  // Those that are read, and then those that choose rows.
   Stated stated;
-  std::string header, units;       // Those lines. Empty if columns are taken by their places.
+  std::string header;              // That line. Empty if columns are taken by their places.
   std::vector<std::string> names;  // The header's cells, with any empty ones at its end.
+  std::set<std::string, std::less<>> units;  // The lines that go with the header.
+  std::int64_t doubtful_line = 0;  // The first row's number, if it may be one more of those.
   std::set<std::string, std::less<>> titles;  // Other lines above the rows that may come again.
   std::vector<Held> held;
   char separator = ' ';

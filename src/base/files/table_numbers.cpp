@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/files/table_units.h"
 #include "base/files/table_words.h"
 
 namespace tessel::files {
@@ -77,6 +78,20 @@ bool names_every_column(std::string_view line, const TableLayout& layout) {
   return names.size() == layout.width && !names.back().empty();
 }
 
+/// Below the columns' names, `lost,lost` or `(lost),` is no title, and is not known as units.
+bool may_be_a_row_of_remarks(TopLines& top, std::size_t index, const TableLayout& layout) {
+  const Cells cells = cells_of(top.at(index)->text, layout.separator);
+  while (index > 0 && is_blank(top.at(index - 1)->text)) --index;
+  if (index == 0 || !names_every_column(uncommented(top.at(index - 1)->text), layout) ||
+      !layout.fits(cells) || are_units(cells))
+    return false;
+  const auto is_remark = [](std::string_view cell) {
+    return cell.empty() || (is_unit(cell) && cell.find_first_of("([") == 0);
+  };
+  return std::ranges::all_of(cells, is_remark) ||
+         (layout.width > 1 && std::ranges::count(cells, cells[0]) == std::int64_t(layout.width));
+}
+
 /// Returns the index of the first row, which is above `numbers` if it has only empty cells.
 std::size_t account_for_titles(TopLines& top, std::size_t numbers, TableLayout& layout) {
   std::size_t first_row = numbers;
@@ -98,6 +113,7 @@ std::size_t account_for_titles(TopLines& top, std::size_t numbers, TableLayout& 
     if (layout.is_rule(line.text) || (has_title && is_all_signs(line.text))) continue;
     if (!is_title(line.text, layout)) refuse_for_lack_of_numbers(line);
     if (std::exchange(has_title, true)) continue;
+    if (may_be_a_row_of_remarks(top, index, layout)) refuse_for_lack_of_numbers(line);
     layout.is_width_settled = names_every_column(line.text, layout);
     // Empty cells below a title only set it off. Below the columns' names they may be a row.
     if (!layout.is_width_settled) first_row = numbers;
@@ -229,7 +245,8 @@ bool may_number_the_columns(std::span<const std::string_view> lines, char separa
 
 TableCursor::Place find_numbers(TopLines& top, TableLayout& layout) {
   const TableLayout::Stated& stated = layout.stated;
-  const std::size_t begin = stated.header_index ? *stated.header_index + 1 : 0;
+  const std::optional<std::size_t> last_stated = std::max(stated.header_index, stated.units_index);
+  const std::size_t begin = last_stated ? *last_stated + 1 : 0;
   const std::optional<std::size_t> index = first_values(top, begin, layout);
   if (!index) {
     if (top.at(0) == nullptr || top.at(0)->text != kEmptyTable)
@@ -240,7 +257,7 @@ TableCursor::Place find_numbers(TopLines& top, TableLayout& layout) {
   }
   layout.width = cells_of(top.at(*index)->text, layout.separator).size();
   if (layout.numbers_in_a_row() == 0) refuse_for_lack_of_numbers(*top.at(*index));
-  if (stated.header_index) {
+  if (last_stated) {
     layout.is_width_settled = names_every_column(top.at(begin - 1)->text, layout);
     expect_no_row_names(top, begin, layout);
     return top.at(begin)->before;

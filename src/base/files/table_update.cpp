@@ -114,7 +114,7 @@ std::optional<TableForm> form_of_update(const Location& old, const TableLayout& 
     if (!added) return std::nullopt;
     for (auto& [row, line] : notes) {
       const bool is_header = line == layout.header;
-      if (added->empty() || line.empty() || (!is_header && line != layout.units)) continue;
+      if (added->empty() || line.empty() || (!is_header && !layout.units.contains(line))) continue;
       line.erase(line.find_last_not_of(form.separator) + 1);
       for (const std::string& name : *added) line += form.separator + (is_header ? name : "(-)");
     }

@@ -44,7 +44,84 @@ std::string_view last_word(std::string_view cell) {
   return {std::find_if_not(end, cell.rend(), is_letter).base(), end.base()};
 }
 
+std::string_view without_brackets(std::string_view cell) {
+  const bool has_them = (cell.starts_with('(') && cell.ends_with(')')) ||
+                        (cell.starts_with('[') && cell.ends_with(']'));
+  return has_them ? cell.substr(1, cell.size() - 2) : cell;
+}
+
+/// `list` has a space before and after each word.
+bool is_listed(std::string_view word, std::string_view list) {
+  return list.find(' ' + std::string(word) + ' ') != kNone;
+}
+
+/// One factor of a unit, such as `mGal`, or one part of a date's format.
+bool is_known_factor(std::string_view word) {
+  constexpr std::string_view kPrefixes = "pnumcdhkMG";
+  constexpr std::string_view kSymbols =
+      " m s g l L Pa Hz N Nm J W V A K C T S Gal gal bar rad mol ohm Ohm yr ";
+  constexpr std::string_view kNames =
+      " h hr hour min minute second msec day yr year ka ma meter metre kilometer kilometre feet "
+      "mile inch degree degc degf celsius kelvin radian arcsec volt ohm ohmm mgal cc psi db ppm "
+      "ppb "
+      "percent wt dyn dyne count gmt yyyy yy dd hh ss sss yyyymmdd hhmmss ";
+  std::string lower(word);
+  std::ranges::transform(lower, lower.begin(), in_lower_case);
+  if (lower.size() > 3 && lower.ends_with('s') && !lower.ends_with("ss")) lower.pop_back();
+  return is_unit(word) || is_listed(lower, kNames) || is_listed(word, kSymbols) ||
+         (kPrefixes.find(word[0]) != kNone && is_listed(word.substr(1), kSymbols));
+}
+
+/// Its runs of ASCII letters. So powers, and signs such as those for micro and degree, are left
+/// out.
+Cells factors_of(std::string_view unit) {
+  const auto is_ascii = [](char c) { return is_capital(c) || is_small(c); };
+  Cells factors;
+  for (const auto* at = std::ranges::find_if(unit, is_ascii); at != unit.end();) {
+    factors.emplace_back(at, std::find_if_not(at, unit.end(), is_ascii));
+    at = std::find_if(factors.back().end(), unit.end(), is_ascii);
+  }
+  return factors;
+}
+
+Unit bare_unit_in(std::string_view cell) {
+  const Cells factors = factors_of(cell.substr(0, cell.find('_')));  // As in `degrees_north`.
+  if (factors.empty()) return is_among(cell, {"%", "\u00b0"}) ? Unit::surely : Unit::none;
+  const bool is_quantity =
+      cell.find_first_of("0123456789") < std::size_t(factors[0].begin() - cell.begin()) &&
+      !cell.starts_with("1/") && !cell.starts_with("10^");
+  if (is_quantity || stands_for_a_number(cell) || !std::ranges::all_of(factors, is_known_factor))
+    return Unit::none;
+  const bool has_small = std::ranges::any_of(cell, is_small);
+  // `m2` is an area, but `S1`, `km07` and `A_3` are names.
+  if (factors.size() == 1 && is_letter(cell[0]) && std::isdigit(std::uint8_t(cell.back())) != 0 &&
+      (!has_small || cell.find_first_of("0456789") != kNone))
+    return Unit::none;
+  // As for "not measured": nm, N/M.
+  const bool may_say_not = cell[0] == (has_small ? 'n' : 'N') &&
+                           std::ranges::count_if(cell, has_small ? is_small : is_capital) == 2;
+  if (!has_small && is_capital(cell[0]))
+    return cell.size() <= 2 || may_say_not ? Unit::or_flag : Unit::perhaps;
+  return cell.size() == 1 || may_say_not ? Unit::perhaps : Unit::surely;
+}
+
 }  // namespace
+
+Unit unit_in(std::string_view cell) {
+  const std::string_view bare = without_brackets(cell);
+  const Unit unit = bare_unit_in(bare);
+  if (unit == Unit::none || bare == cell) return unit;
+  return unit == Unit::or_flag ? Unit::perhaps : Unit::surely;
+}
+
+bool says_no_unit(std::string_view cell) {
+  cell = without_brackets(cell);
+  return cell.find_first_not_of("- ") == kNone || is_among(cell, {"1", "#", "\u2013", "\u2014"});
+}
+
+bool says_units(std::string_view cell) {
+  return is_among(without_brackets(cell), {"unit", "units", "unit:", "units:"});
+}
 
 bool is_unit(std::string_view cell) {
   if (cell.starts_with('(') || cell.starts_with('['))

@@ -7,8 +7,17 @@
 
 namespace tessel::files {
 
-/// Such as `km/s`, or any word in brackets.
+/// Of a word beside a name: one of the commonest units, such as `km/s`, or any word in brackets.
 bool is_unit(std::string_view cell);
+
+/// Of a cell by itself, which must be made of known units or be a format such as `hh:mm`. `K` and
+/// `NM` are as often flags, `m` and `nm` sometimes are, and `km` never is. Brackets add one degree.
+enum class Unit { none, or_flag, perhaps, surely };
+Unit unit_in(std::string_view cell);
+/// Such as `-` or `[-]`.
+bool says_no_unit(std::string_view cell);
+/// The label of a line of units.
+bool says_units(std::string_view cell);
 
 /// What people and spreadsheets put where a number is lacking, such as `n.a.` or `#REF!`.
 bool stands_for_a_number(std::string_view cell);
