@@ -34,6 +34,21 @@ Its refusals of a header had no option, so each was a bug by itself.
 A check of this version found that it [dropped a row](bugs/first_row_with_a_remark_is_dropped_as_units.md) and [refused three headers](bugs/header_below_an_ordinary_comment_is_refused.md) that the first had read: more general rules also reach further than was meant.
 The reader is no shorter for this, and `table_words.cpp` still has units, joining words, names of a time of day, marks of a missing value, labels such as `Columns:`, and totals.
 
+## The line below the header
+A line of units and a first row without values differ only by their words. Five rules in a row each guessed one way for the words that they did not know, and each was mended by guessing the other way:
+[a remark was dropped](bugs/first_row_with_a_bracketed_remark_is_dropped.md), or [units became a row](bugs/units_of_one_capital_become_a_row.md). Two files had a part in it, so a line could slip between them.
+
+| Option | Outcome |
+|---|---|
+| Never skip units without an option | Not built. `km,km/s` has no second reading |
+| Judge by spelling: brackets, case, length | The five rules |
+| Know units, and doubt all else | Chosen |
+
+`table_units.cpp` gives one of three verdicts. Units need a known unit above numbers or dates; one that is also a flag, such as `m`, needs a second, or a line with no other text. A row has no text above numbers.
+Anything else is refused, and `units=lineN` or `empty_rows=nan` settles it. So the list of units can be incomplete without harm. The option also skips a logger's third line, and pandas's second level.
+
+Wrong guesses: that a line with too few cells could be judged by one word, which dropped `north lost day`. And that an option should name the first row: the refusal would then have to guess which that is.
+
 ## What no reader can tell
 These are read in the usual way, without a refusal, since the ordinary case looks just the same.
 
@@ -41,6 +56,8 @@ These are read in the usual way, without a refusal, since the ordinary case look
 |---|---|
 | An empty line in a table of one column | No row, as in pandas. `empty_rows=nan` makes it one |
 | 0 above one column of integers, or below a comment | A row, though it may be the name of a Series |
+| A first line whose only text is above text or above empty cells, such as `code,` | A row without values |
+| Different words above plain numbers, such as `lost,broken` | Their names |
 | A total whose label is in another language, in a column of names | A row |
 | A matrix with row numbers that have no cell in the header, between spaces and without quotes | Its names are a title, and the numbers its first column |
 | A matrix whose columns are named by bare numbers, such as years | Those are its first row |

@@ -32,8 +32,8 @@ def test_known_units_are_skipped_whatever_is_beside_them(tmp_path, unit):
         assert values(path, "heat") == "[280.0, 281.0, 280.0, 281.0]"
 
 
-@pytest.mark.parametrize("line", ["unit,,K,A", "Units:,,fathoms,", ",,m,s", ",,[K],[V]", "-,-,DEG,KM", "NaN,NaN,km,s"])
-def test_so_are_short_ones_in_a_line_of_nothing_else(tmp_path, line):
+@pytest.mark.parametrize("line", ["unit,,K,A", "Units:,,fathoms,", ",,m,s", ",,[K],[V]", "-,-,DEG,KM", "NaN,NaN,km,s", "code,,s,m"])
+def test_so_are_short_ones_that_bear_each_other_out(tmp_path, line):
     assert values(table(tmp_path, "core,cracks,heat,current", line, *ROWS), "cracks") == "[5.0, 6.0]"
 
 
@@ -87,3 +87,13 @@ def test_the_names_of_an_index_of_pandas_are_no_row(tmp_path, lower, levels):
         for column in "depth", lower[0]:
             assert ":units=line" in values(path, column)
             assert values(path, column, "units=line3") == "[1.5, 3.5]"
+
+
+def test_a_short_row_is_not_dropped_for_one_word(tmp_path):
+    assert "line 2" in values(table(tmp_path, "site x y z", "north lost day", "south 1 2 3"), "x")
+
+
+def test_a_new_column_leaves_the_units_above_their_own(tessel):
+    path = tessel.write("z,ratio\nkm,\n5,0.5\n", "t.csv")
+    tessel("run", tessel.write('input t: [0..?] (z: f64, ratio: f64)\nwrite (z = t.z, ratio = t.ratio, w = t.z) to "t.csv"'), "--interpret")
+    assert path.read_text() == "z,ratio,w\nkm,,(-)\n5,0.5,5\n"

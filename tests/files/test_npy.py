@@ -144,3 +144,9 @@ def test_a_field_of_another_shape_is_refused(tmp_path, element):
 def test_a_record_inside_a_tuple_is_matched_by_names(tmp_path):
     np.save(tmp_path / "x.npy", np.array([((1, 2), 3)], [("place", [("y", "f8"), ("x", "f8")]), ("id", "i8")]))
     assert read(tmp_path / "x.npy", [1], {"#0": {"x": "f64", "y": "f64"}, "#1": "int"}).tolist() == [((2, 1), 3)]
+
+
+def test_a_fields_name_may_have_any_quotes(tessel, tmp_path):
+    np.save(tmp_path / "t.npy", old := np.ones(2, [("""lat 5'30" N""", "f8"), ("t'", "f8"), ('6"\\', "f8")]))
+    tessel("run", tessel.write('input t: [0..?] (f64, f64, f64)\nwrite t to "t.npy"'), "--interpret")
+    assert np.load(tmp_path / "t.npy").dtype == old.dtype

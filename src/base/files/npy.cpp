@@ -83,7 +83,8 @@ Element parse_type(const Literal& descr) {
 
 /// A name that came from a header still has its escapes.
 std::string in_quotes(const std::string& name) {
-  const char quote = name.find('\'') == std::string::npos ? '\'' : '"';
+  const bool has_bare_apostrophe = name.find('\'') != name.npos && name.find('"') == name.npos;
+  const char quote = has_bare_apostrophe ? '"' : '\'';
   return quote + name + quote;
 }
 

@@ -48,8 +48,9 @@ class Parser : Scanner {
   }
 
   PythonLiteral text(char quote) {
-    const std::size_t end = rest.find(quote);
-    if (end == rest.npos) fail("a closing quote");
+    std::size_t end = 0;
+    while (end < rest.size() && rest[end] != quote) end += rest[end] == '\\' ? 2 : 1;
+    if (end >= rest.size()) fail("a closing quote");
     PythonLiteral literal{.kind = Kind::text, .text = std::string(rest.substr(0, end))};
     rest.remove_prefix(end + 1);
     return literal;

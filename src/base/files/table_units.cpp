@@ -21,6 +21,7 @@ bool is_gap(std::string_view cell) {
 /// What a line's cells say, each judged by what its column holds further down.
 struct Evidence {
   Unit above_figures = Unit::none, elsewhere = Unit::none;  // The surest.
+  std::string_view last_unit;
   bool has_text_above_numbers = false, has_other_text = false;
   bool has_value = false;  // A number, a date, or a name such as ST01.
   bool has_one = false;    // Which is also the unit of a ratio.
@@ -37,7 +38,11 @@ struct Evidence {
       has_other_text |= !says_no_unit(cell);
       has_value |= held.text && cell.find_first_of("0123456789") != std::string_view::npos;
     } else if (!held.words && (held.numbers || held.text)) {
+      // One flag may look like a unit, but hardly two.
+      const bool is_second = above_figures != Unit::none && cell != last_unit;
       above_figures = std::max(above_figures, unit);
+      if (is_second && above_figures == Unit::perhaps) above_figures = Unit::surely;
+      last_unit = cell;
     } else if (!held.words || (held.numbers && unit == Unit::surely)) {
       elsewhere = std::max(elsewhere, unit);
     }
@@ -64,8 +69,14 @@ Verdict verdict_on(const Cells& cells, std::span<const Held> held) {
 
 Verdict verdict_on_line(TopLines& top, std::size_t index, TableLayout layout) {
   const Cells cells = cells_of(top.at(index)->text, layout.separator);
-  // If it is no line of units, it is refused later for its width.
-  if (!layout.fits(cells)) return are_units(cells) ? Verdict::units : Verdict::row;
+  if (!layout.fits(cells)) {  // As a row, it is refused later for its width.
+    const bool is_phrase = std::ranges::any_of(
+        names_in(top.at(index)->text, layout.separator), [](std::string_view cell) {
+          return is_word(cell) && !is_unit(cell) && unit_in(cell) == Unit::none &&
+                 !says_units(cell);
+        });
+    return !is_phrase && are_units(cells) ? Verdict::units : Verdict::row;
+  }
   std::vector<std::string_view> below = top.sample_from(index + 1);
   std::erase(below, top.at(index)->text);
   layout.note_kinds(below);

@@ -115,7 +115,10 @@ std::optional<TableForm> form_of_update(const Location& old, const TableLayout& 
     for (auto& [row, line] : notes) {
       const bool is_header = line == layout.header;
       if (added->empty() || line.empty() || (!is_header && !layout.units.contains(line))) continue;
-      line.erase(line.find_last_not_of(form.separator) + 1);
+      const std::size_t cells = std::min(names_in(line, form.separator).size(), layout.width);
+      while (line.ends_with(form.separator) &&
+             (form.separator == ' ' || names_in(line, form.separator).size() > cells))
+        line.pop_back();
       for (const std::string& name : *added) line += form.separator + (is_header ? name : "(-)");
     }
   } else {

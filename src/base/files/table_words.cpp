@@ -95,7 +95,7 @@ Unit bare_unit_in(std::string_view cell) {
   const bool has_small = std::ranges::any_of(cell, is_small);
   // `m2` is an area, but `S1`, `km07` and `A_3` are names.
   if (factors.size() == 1 && is_letter(cell[0]) && std::isdigit(std::uint8_t(cell.back())) != 0 &&
-      (!has_small || cell.find_first_of("0456789") != kNone))
+      (!has_small || cell.find_first_of("0456789 ") != kNone))
     return Unit::none;
   // As for "not measured": nm, N/M.
   const bool may_say_not = cell[0] == (has_small ? 'n' : 'N') &&
