@@ -2,7 +2,6 @@
 import csv
 import itertools
 
-import numpy as np
 import pytest
 from copying import read, refusal
 from test_hard_tables import outcome
@@ -32,7 +31,7 @@ def test_known_units_are_skipped_whatever_is_beside_them(tmp_path, unit):
         assert values(path, "heat") == "[280.0, 281.0, 280.0, 281.0]"
 
 
-@pytest.mark.parametrize("line", ["unit,,K,A", "Units:,,fathoms,", ",,m,s", ",,[K],[V]", "-,-,DEG,KM", "NaN,NaN,km,s", "code,,s,m"])
+@pytest.mark.parametrize("line", ["unit,,K,A", "Units:,,fathoms,", ",,m,s", ",,[K],[V]", "-,-,DEG,KM", "NaN,NaN,km,s", "code,,s,m", "ISO8601,,km,s", ",-,-,-"])
 def test_so_are_short_ones_that_bear_each_other_out(tmp_path, line):
     assert values(table(tmp_path, "core,cracks,heat,current", line, *ROWS), "cracks") == "[5.0, 6.0]"
 

@@ -21,50 +21,57 @@ bool is_gap(std::string_view cell) {
 /// What a line's cells say, each judged by what its column holds further down.
 struct Evidence {
   Unit above_figures = Unit::none, elsewhere = Unit::none;  // The surest.
-  std::string_view last_unit;
+  std::set<std::string_view> units;                         // Above figures: numbers or dates.
   bool has_text_above_numbers = false, has_other_text = false;
-  bool has_value = false;  // A number, a date, or a name such as ST01.
-  bool has_one = false;    // Which is also the unit of a ratio.
+  bool has_name = false;                     // Such as ST01, or a date.
+  bool has_number = false, has_one = false;  // 1 is also the unit of a ratio.
 
   void see(std::string_view cell, Held held) {
     if (is_gap(cell)) return;
     if (!is_text(cell)) {
-      (cell == "1" ? has_one : has_value) = true;
+      (cell == "1" ? has_one : has_number) = true;
       return;
     }
     has_text_above_numbers |= held.is_numeric();
     const Unit unit = unit_in(cell);
     if (unit == Unit::none) {
       has_other_text |= !says_no_unit(cell);
-      has_value |= held.text && cell.find_first_of("0123456789") != std::string_view::npos;
+      has_name |= held.text && cell.find_first_of("0123456789") != std::string_view::npos;
     } else if (!held.words && (held.numbers || held.text)) {
-      // One flag may look like a unit, but hardly two.
-      const bool is_second = above_figures != Unit::none && cell != last_unit;
       above_figures = std::max(above_figures, unit);
-      if (is_second && above_figures == Unit::perhaps) above_figures = Unit::surely;
-      last_unit = cell;
+      units.insert(cell);
     } else if (!held.words || (held.numbers && unit == Unit::surely)) {
       elsewhere = std::max(elsewhere, unit);
     }
+  }
+
+  /// The more the line looks like a row, the more it needs. One flag may pass for a unit, but
+  /// hardly two.
+  [[nodiscard]] bool suffices() const {
+    if (has_name) return above_figures == Unit::surely && units.size() > 1;
+    if (above_figures == Unit::surely || (above_figures == Unit::perhaps && units.size() > 1))
+      return true;
+    return !has_other_text && (above_figures == Unit::perhaps || elsewhere == Unit::surely);
   }
 };
 
 Verdict verdict_on(const Cells& cells, std::span<const Held> held) {
   Evidence seen;
   for (std::size_t i = 0; i < held.size(); ++i) seen.see(cells[i], held[i]);
-  const bool is_units = seen.above_figures == Unit::surely ||
-                        (seen.has_text_above_numbers && says_units(cells[0])) ||
-                        (!seen.has_other_text &&
-                         (seen.above_figures == Unit::perhaps || seen.elsewhere == Unit::surely));
-  if (is_units && !seen.has_value) {
-    if (!seen.has_one) return Verdict::units;
-    if (seen.has_text_above_numbers) return Verdict::doubtful;
-  }
-  if (std::ranges::any_of(cells, [](auto cell) { return !is_text(cell) && !is_gap(cell); }))
-    return Verdict::row;
+  if (seen.has_number) return Verdict::row;
+  // Where the rows have names, a line of dashes is none of them.
+  const bool is_labelled_so =
+      seen.has_text_above_numbers &&
+      (says_units(cells[0]) ||
+       (!seen.has_one && std::ranges::all_of(cells, says_no_unit) &&
+        std::ranges::any_of(held, [](Held column) { return column.text && !column.numbers; })));
+  const bool is_units = is_labelled_so || seen.suffices();
+  if (seen.has_one)
+    return is_units && seen.has_text_above_numbers ? Verdict::doubtful : Verdict::row;
+  if (is_units) return Verdict::units;
   const bool may_have_unit = std::max(seen.above_figures, seen.elsewhere) >= Unit::perhaps;
-  return seen.has_text_above_numbers || (may_have_unit && !seen.has_value) ? Verdict::doubtful
-                                                                           : Verdict::row;
+  return seen.has_text_above_numbers || (may_have_unit && !seen.has_name) ? Verdict::doubtful
+                                                                          : Verdict::row;
 }
 
 Verdict verdict_on_line(TopLines& top, std::size_t index, TableLayout layout) {
