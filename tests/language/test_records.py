@@ -252,7 +252,6 @@ def test_an_index_that_the_fields_share_belongs_to_none(tessel, statement, total
     assert printed(tessel, SIDES.replace("STATEMENT", statement), "--interpret") == total
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/tuple_beside_a_field_in_a_function_is_refused.md")
 @pytest.mark.parametrize(
     "text",
     [

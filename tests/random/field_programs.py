@@ -139,3 +139,81 @@ def field_index_spellings(rng: random.Random) -> Spellings:
     apart, whole = declarations(rng, regions)
     others = [whole + HELPERS + generic(total.sub(r"\1", body)) + shown for body in bodies]
     return without_records(apart + HELPERS + plain), others
+
+
+# W is a second record over the regions of x, and d is a tuple over others.
+WEIGHTED_TERMS = [
+    "x[K] * W[K]",
+    "W[K] * x[K]",
+    "x[K] * PARTS",
+    "PARTS * at_position(x, P)",
+    "PARTS * at_position(W, P)",
+    "at_position(W, P)",
+    "up_to(W, P)",
+    "relay(W, P)",
+    "untyped_up_to(W, P)",
+    "up_to(2 * W, P)",
+    "up_to(x * W, P)",
+    "weighted(x, W, P)",
+    "weighted(W, x, P)",
+    "sum[e in R where flatten(e, R) <= P](W[e])",
+    "sum[e in R where flatten(e, R) <= P](x[e] * PARTS)",
+    "sum[e in region_of(W) where flatten(e, region_of(W)) <= P](W[e])",
+    "up_to(d, P)",
+    "plus_total(W, P)",
+]
+WEIGHTED_HELPERS = """fn up_to<S>(v: [S] int, p: int) = sum[e in S where flatten(e, S) <= p](v[e])
+fn relay<Q>(v: [Q] int, p: int) = up_to(v, p + 0)
+let untyped_up_to = fn(v, p) = sum[e in region_of(v) where flatten(e, region_of(v)) <= p](v[e])
+fn weighted<S>(a, b: [S] int, p: int) = sum[e in S where flatten(e, S) <= p](a[e] * b[e])
+fn plus_total<S>(v: [S] int, p: int) = p + sum(v)
+"""
+
+
+def second_record_spellings(rng: random.Random) -> Spellings:
+    """An index of one field meets a second record, which comes from the top level, a parameter or an outer function."""
+    regions = rng.choices(rng.choice([["X"], ["X", "Z"], ["X, Z", "Z, X"], ["0..3", "0..nz"], REGIONS]), k=rng.choice([2, 2, 3]))
+    fields = range(len(regions))
+    terms = rng.choices(WEIGHTED_TERMS, k=rng.choice([1, 1, 2]))
+    parts = [str(rng.randrange(2, 9)) for _ in fields]
+    statement = rng.choice(["[c in R] y = {}", "[c in R] y = x + {}", "[c in R where ({}) % 2 == 0] y = 1", "y = sum[c in R](x[c] * ({}))"])
+
+    def formula(index: str) -> str:
+        return re.sub(r"\bP\b", "flatten(K, R)", " + ".join(terms)).replace("K", index)
+
+    def generic(body: str, signature: str = "g<R>(x: [R] int)", weights: str = "w", factor: str = f"({', '.join(parts)})") -> str:
+        return f"fn {signature} {{\nvar y: [R] int\n{body.replace('PARTS', factor).replace('W', weights)}\nreturn y\n}}\n"
+
+    apart, whole = (text + HELPERS + WEIGHTED_HELPERS + "region Picks = [0..3]\n" for text in declarations(rng, regions))
+    written_out = statement.format(formula("c"))
+    plain = f"var d: [Picks] int = {len(regions)}\nlet all_of_w = {' + '.join(f'sum(w.f{k})' for k in fields)}\n"
+    for k in fields:
+        body = written_out.replace("plus_total(W,", "(all_of_w +")
+        plain += generic(body, f"g{k}<R>(x: [R] int)", f"w.f{k}", parts[k]) + f"let r.f{k} = g{k}(u.f{k})\n"
+    shown = "print " + ", ".join(f"r.f{k}" for k in fields)
+    if statement.startswith("y = sum"):
+        plain, shown = plain + "print " + " + ".join(f"max(r.f{k})" for k in fields), "print max(r)"
+    else:
+        plain += shown
+
+    whole += f"var d: ({', '.join('[Picks] int' for _ in fields)}) = 1\n"
+    named = formula("k").replace("x[k]", "own")
+    bodies = [
+        written_out,
+        f"fn h(k) = {formula('k')}\n{statement.format('h(c)')}",
+        f"fn h(k) {{ {rng.choice(['let own =', 'var own = 0; own +='])} x[k]; return {named} }}\n{statement.format('h(c)')}",
+        statement.format(f"call(fn() = {formula('c')})"),
+    ]
+
+    def program(body: str) -> str:
+        routes = [
+            generic(body) + "let r = g(u)",
+            generic(body, "g<R>(x, a: [R] int)", "a") + "let r = g(u, w)",
+            generic(body) + "fn outer<Q>(z: [Q] int) = g(z + 0)\nlet r = outer(u)",
+            f"fn outer<Q>(z, a: [Q] int) {{\n{generic(body, weights='a')}return g(z)\n}}\nlet r = outer(u, w)",
+            generic(body, "g<R>(x: [R] int, a: Model)", "a") + "let r = g(u, w)",
+            generic(body, "g<R, Q>(x: [R] int, a: [Q] int)", "a") + "let r = g(u, w)",
+        ]
+        return f"{whole}{rng.choice(routes)}\n{shown}"
+
+    return without_records(apart + plain), [program(body) for body in bodies]

@@ -17,7 +17,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
-from field_programs import field_index_spellings, unlike_field_spellings
+from field_programs import field_index_spellings, second_record_spellings, unlike_field_spellings
 from record_programs import record_spellings
 from signature_programs import signature_spellings
 
@@ -27,6 +27,7 @@ KINDS = {
     "records": record_spellings,
     "unlike_fields": unlike_field_spellings,
     "field_indices": field_index_spellings,
+    "second_record": second_record_spellings,
     "signatures": signature_spellings,
 }
 

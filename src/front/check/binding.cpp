@@ -8,6 +8,7 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/field_indices.h"
+#include "front/check/field_regions.h"
 #include "front/check/generics.h"
 #include "front/check/groups.h"
 #include "front/check/implicit_index.h"
@@ -397,13 +398,16 @@ Names names_as_declared(Context& context, const syntax::Function& function,
 }
 
 Instantiation* find_instance(Context& context, std::multimap<InstanceKey, Instantiation>& instances,
-                             const InstanceKey& key, const std::vector<Expr>& values) {
+                             const InstanceKey& key, const std::vector<Expr>& values,
+                             std::span<const DimensionName> passed) {
   auto agrees = [&](VariableId parameter, const Expr& value) {
     const auto pinned = context.variables[parameter].pinned;
     return !pinned || pinned == demand_constant(context, value);
   };
   for (auto [entry, end] = instances.equal_range(key); entry != end; ++entry)
-    if (std::ranges::equal(entry->second.parameters, values, agrees)) return &entry->second;
+    if (std::ranges::equal(entry->second.parameters, values, agrees) &&
+        suits_names(context, entry->second, passed))
+      return &entry->second;
   return nullptr;
 }
 

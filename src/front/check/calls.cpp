@@ -181,6 +181,7 @@ Outcome call_declared(Context& context, FunctionName function, const CallBinding
         .see(written.name.span, "declared here")
         .help("add `-> type` after its parameters");
   require_one_name(context, *instance, inouts);
+  note_taken(context, instance->takes);
   const auto type = outcome_type(inouts, instance->result.value_or(Result{}));
   if (!context.program.functions[tree::FunctionId(instance->id)].pure) {
     const bool varies = differs_by_element(context, binding);
@@ -287,7 +288,7 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
     Arguments arguments =
         check_arguments(context, function->syntax->name, parameters, arguments_of(call), call.span);
     FunctionName callee_here = *function;
-    tie_call(context, callee_here, arguments, call);
+    const Takes narrowed = taken_by(context, [&] { tie_call(context, callee_here, arguments); });
     // For `x: [R] T`, either R stands for several regions, or T for a tuple.
     for (std::size_t i = 0; i < arguments.size() && !function->module->is_library; ++i)
       if (arguments[i] && group_in(*arguments[i]) &&
@@ -310,8 +311,16 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
       if (const std::optional<Type> tied = type_of_result(); !tied || tied == untied)
         callee_here.tie = nullptr;
     }
-    return call_with(context, callee_here, std::move(arguments), call.span, stands,
-                     call.expansion != nullptr);
+    std::optional<Entity> result;
+    const Takes takes = taken_by(context, [&] {
+      note_taken(context, narrowed);
+      result = call_with(context, callee_here, std::move(arguments), call.span, stands,
+                         call.expansion != nullptr);
+    });
+    if (FormulaType* type = context.names.typing;
+        callee_here.tie && takes >= Takes::region && type && type->shape)
+      type->parts[&call].takes = takes;
+    return result;
   }
   if (const auto* record = std::get_if<RecordName>(&named))
     return construct(context, *record, call);

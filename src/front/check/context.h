@@ -61,7 +61,10 @@ struct Dimension {
 struct DimensionFacts {
   std::string text;          // As messages give it.
   DimensionName origin = 0;  // Itself; but that of `Line` for `region Inner = shrink(Line, 1)`.
-  std::optional<DimensionName> passed;  // In a tied function: the caller's name for it.
+  // Of a generic region or a region parameter. See field_regions.h.
+  std::optional<DimensionName> passed;   // The caller's name for it.
+  bool is_tied = false;                  // Its function is.
+  mutable bool is_seen_through = false;  // The instance depends on `passed`.
 };
 
 struct VariableFacts {
@@ -204,8 +207,7 @@ struct Routine {
 
 /// What typing has decided of one part of a formula. See formulas.h.
 struct PartType {
-  enum class Takes { nothing, shared_dimension, region, elements };  // Of one field.
-  enum class Reading {                                               // Of a tuple.
+  enum class Reading {  // Of a tuple.
     value,
     own_item,  // It is shared out, and a field may be unable to read the others' items.
     group,
@@ -252,7 +254,7 @@ struct FormulaType {
   bool has_joined_regions = false;          // A tuple over regions declared apart became one array.
   std::optional<Span> nested_tuple;         // A tuple of groups that could also be one of elements.
 
-  std::set<DimensionName> names;         // Of all the dimensions of its groups.
+  FieldNames names;                      // In all its groups.
   std::set<DimensionName> shared_names;  // Such as that of S, for a generic `[R, S]`.
 };
 
@@ -291,6 +293,7 @@ struct Instantiation {
   ArrayId first_array;
   /// The names that it made up for its generic regions and region parameters, as `passed_names`.
   std::vector<DimensionName> own_names;
+  Takes takes = Takes::nothing;  // Of the field that it is tied to.
 };
 using InstanceKey = std::pair<const void*, std::string>;  // The declaration, and the types.
 
@@ -344,6 +347,7 @@ struct Context {
   /// whether the other reading is being tried.
   std::shared_ptr<const Group> tuple_in_doubt;
   bool joins_tuples = false;
+  Takes taken = Takes::nothing;  // See `taken_by` in field_indices.h.
   struct Use {
     Span span;
     bool generic;

@@ -99,13 +99,27 @@ struct Group {
   std::optional<std::size_t> field;  // That which an expansion has made `source` stand for.
 };
 
+/// The names of each field's dimensions. A field that is a number has none.
+using FieldNames = std::vector<std::set<DimensionName>>;
+
+/// What a part of a formula takes of one field.
+enum class Takes {
+  nothing,
+  part_of_tuple,  // In a tied function: `weights[k]` alone has a part for this field and each
+                  // other.
+  shared_dimension,
+  region,
+  elements,
+};
+
 /// One field of a formula.
 struct Field {
   Shape shape;
   std::size_t number = 0;
-  std::optional<int> low_rank;                  // Its rank, if another field has a higher one.
-  bool is_for_one_array = false;                // As in FormulaType,
-  std::set<DimensionName> names, shared_names;  // and so are these.
+  std::optional<int> low_rank;           // Its rank, if another field has a higher one.
+  bool is_for_one_array = false;         // As in FormulaType,
+  FieldNames names;                      // and so are
+  std::set<DimensionName> shared_names;  // these.
 };
 
 /// Says that a value or a call depends on an index of one field. See field_indices.h.
@@ -134,7 +148,8 @@ struct Symbol {
   Entity entity;
   Span span;
   Role role = Role::plain;
-  std::vector<Expr> mask;  // Of a `per_element` name: that under which it was declared.
+  std::vector<Expr> mask;        // Of a `per_element` name: that under which it was declared.
+  Takes takes = Takes::nothing;  // In a tied function: what its value took of the field.
 };
 /// What some declarations stand for at present.
 using Scope = std::map<NameId, Symbol>;

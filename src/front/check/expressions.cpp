@@ -57,6 +57,7 @@ Entity check_name(Context& context, const Syntax& name) {
         .see(symbol.span, "declared here")
         .help("rename this, as to `place`; `finalize` can call it `index` in the result");
   note_name(context, symbol, name.span);
+  note_taken(context, symbol.takes);
   if (const Region* region = std::get_if<Region>(&symbol.entity))
     spend(context, node_count(region->box), name.span);
   return symbol.entity;
@@ -282,8 +283,9 @@ bool keeps_its_type(const Context& context, const Syntax& written) {
 }  // namespace
 
 Expr check_operation(Context& context, Operator op, std::span<const Syntax> operands, Span span) {
-  Operand left{&operands[0], check_value(context, operands[0])};
-  Operand right{&operands[1], check_value(context, operands[1])};
+  Operand left{&operands[0]}, right{&operands[1]};
+  for (Operand* side : {&left, &right})
+    side->takes = taken_by(context, [&] { side->value = check_value(context, *side->written); });
   share_out(context, left, right);
   share_out(context, right, left);
   refuse_list(left.value, "be an operand");
@@ -298,7 +300,7 @@ Entity check_entity(Context& context, const Syntax& written) {
   if (Group* group = std::get_if<Group>(&entity)) {
     group->source = &written;
     group->field.reset();
-    if (written.expansion && written.expansion->part.takes != PartType::Takes::nothing)
+    if (written.expansion && written.expansion->part.takes != Takes::nothing)
       group->field = written.expansion->field->number;
   }
   Expr* value = std::get_if<Expr>(&entity);

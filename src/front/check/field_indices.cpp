@@ -4,6 +4,7 @@
 
 #include "front/check/captures.h"
 #include "front/check/expressions.h"
+#include "front/check/field_regions.h"
 #include "front/check/groups.h"
 #include "front/check/names.h"
 #include "front/tree/walk.h"
@@ -33,9 +34,8 @@ bool gives_several_regions(Context& context, const Syntax& call) {
     const Temporarily innermost(context.names.typing, &type);
     const Temporarily all(context.names.tied, Names::Tied::none);
     several = std::holds_alternative<Region>(check_entity(context, call)) &&
-              std::ranges::any_of(type.parts, [](const auto& part) {
-                return part.second.takes == PartType::Takes::region;
-              });
+              std::ranges::any_of(
+                  type.parts, [](const auto& part) { return part.second.takes == Takes::region; });
   });
   return several;
 }
@@ -53,22 +53,14 @@ std::vector<VariableId> indices_in_force(const Context& context) {
 /// Whether all the fields have this dimension of `region`, as they have S in `[R, S]`.
 bool is_shared(const Context& context, const Field& field, const Syntax& region,
                DimensionName name) {
-  if (name == 0 || field.names.contains(name)) return field.shared_names.contains(name);
+  const auto has_name = [&](const auto& names) { return names.contains(name); };
+  if (name == 0 || std::ranges::any_of(field.names, has_name))
+    return field.shared_names.contains(name);
   const Symbol* symbol = find_symbol(context, name_of(region), NameKind::anything);
   if (const auto* plain = symbol ? std::get_if<Region>(&symbol->entity) : nullptr)
     return std::ranges::count(plain->names, name) > 0;
   return std::ranges::any_of(
       region.operands, [&](const Syntax& part) { return is_shared(context, field, part, name); });
-}
-
-/// The name under which `field` knows this dimension, if it is one of its formula's own.
-std::optional<DimensionName> name_in_field(const Context& context, DimensionName name,
-                                           const Field& field) {
-  const DimensionName origin = context.dimensions[name].origin;
-  for (const DimensionName own : field.names)
-    if (context.dimensions[own].origin == origin && !field.shared_names.contains(own)) return own;
-  const std::optional<DimensionName> passed = context.dimensions[origin].passed;
-  return passed ? name_in_field(context, *passed, field) : std::nullopt;
 }
 
 /// Stops at the first tie that is certain.
@@ -106,8 +98,7 @@ struct Given {
 
   bool has_generic_group(const Context& context, const Field& field) const {
     return std::ranges::any_of(groups, [&](const Group& group) {
-      return group.shape.is_generic &&
-             has_field(context, group.shape, names_in(context, group), field);
+      return group.shape.is_generic && has_field(context, group, field);
     });
   }
 
@@ -152,7 +143,7 @@ void tie_to_region(Context& context, VariableId variable, const Syntax& region,
     if (field->is_for_one_array && !is_shared(context, *field, region, name))
       tie = std::make_shared<const Tie>(Tie{*field});
   } else if (context.names.tie &&
-             (name == 0 || name_in_field(context, name, context.names.tie->field)) &&
+             (name == 0 || is_field_dimension(context, name, context.names.tie->field)) &&
              names_several_regions(context, region)) {
     tie = context.names.tie;
   }
@@ -164,26 +155,32 @@ void tie_to_region(Context& context, VariableId variable, const Syntax& region,
   std::get<Expr>(in_force.entity).operands.push_back(read_variable(context, variable));
 }
 
-bool has_field(const Context& context, const Shape& shape, const std::set<DimensionName>& names,
-               const Field& field) {
-  return agree(shape, field.shape) && std::ranges::any_of(names, [&](DimensionName name) {
-           const std::optional<DimensionName> own = name_in_field(context, name, field);
-           // Ranges without names are told apart only by their records.
-           return own && (*own != 0 || spell(shape) == spell(field.shape));
-         });
-}
-
-void note_passed_names(Context& context, std::span<const DimensionName> own,
-                       std::span<const DimensionName> passed) {
-  for (std::size_t i = 0; context.names.tie && i < own.size(); ++i)
-    context.dimensions[own[i]].passed = passed[i];
-}
-
 bool is_tied(const Context& context, const Group& group) {
-  const Shape& shape = group.shape;
   const Names& names = context.names;
-  return names.tie && has_field(context, shape, names_in(context, group), names.tie->field) &&
-         names.tied >= (shape.is_generic ? Names::Tied::generic_groups : Names::Tied::all_groups);
+  if (!names.tie || names.tied == Names::Tied::none) return false;
+  if (names.tied == Names::Tied::all_groups) return agree(group.shape, names.tie->field.shape);
+  return group.shape.is_generic && has_field(context, group, names.tie->field);
+}
+
+Takes taken_by(Context& context, const std::function<void()>& check) {
+  Takes takes = Takes::nothing;
+  {
+    const Temporarily afresh(context.taken, Takes::nothing);
+    check();
+    takes = context.taken;
+  }
+  note_taken(context, takes);
+  return takes;
+}
+
+void note_holders(Context& context, const Syntax& pattern, Takes takes) {
+  if (!context.names.tie) return;
+  if (pattern.kind == Kind::tuple)
+    for (const Syntax& part : pattern.operands) note_holders(context, part, takes);
+  if (pattern.kind != Kind::name || pattern.meanings.empty()) return;
+  for (Scope& scope : context.names.scopes)
+    if (const auto found = scope.find(pattern.meanings.front()); found != scope.end())
+      found->second.takes = std::max(found->second.takes, takes);
 }
 
 bool has_field_index(const Context& context) {
@@ -227,7 +224,7 @@ void require_certain(const Context& context, const Tie& tie, Span use) {
             "function");
 }
 
-void tie_call(Context& context, FunctionName& callee, Arguments& arguments, const Syntax& call) {
+void tie_call(Context& context, FunctionName& callee, Arguments& arguments) {
   const std::vector<VariableId> in_force = indices_in_force(context);
   if (in_force.empty()) return;
   const Given given = given_to(callee, arguments);
@@ -240,8 +237,6 @@ void tie_call(Context& context, FunctionName& callee, Arguments& arguments, cons
   const bool may_see_group = !given.groups.empty() || !callee.module->is_library;
   if (!is_generic && !(has_index && may_see_group)) return;
   callee.tie = std::make_shared<const Tie>(Tie{field, has_index, in_force});
-  if (FormulaType* type = context.names.typing; is_generic && type && type->shape)
-    type->parts[&call].takes = PartType::Takes::elements;
   // A parameter that is one array can only mean the one field.
   for (std::size_t i = 0; i < arguments.size(); ++i) {
     std::optional<ArrayExpr>& argument = arguments[i];
@@ -267,8 +262,9 @@ std::string key_of_ties(const Context& context, const TiePointer& tie, std::span
                         std::span<const DimensionName> passed) {
   std::string key = fmt::format("{} {} {:d}{:d}:", shape_key(tie->field.shape), tie->field.number,
                                 tie->is_certain, tie->is_inherited);
+  for (const auto& names : tie->field.names) key += fmt::format("{};", fmt::join(names, ","));
   for (const DimensionName name : passed)
-    key += name_in_field(context, name, tie->field) ? '+' : '-';
+    key += is_field_dimension(context, name, tie->field) ? '+' : '-';
   for (const Expr& value : values) {
     const TiePointer own = tie_of(context, value);
     key += own ? fmt::format("{} {:d} {};", own->field.number, own->is_certain,

@@ -15,17 +15,19 @@ bool names_several_regions(Context& context, const Syntax& written);
 /// Ties `variable`, which runs over `region`, to that region's field if it has one. An index is
 /// then in force until the end of the innermost scope.
 void tie_to_region(Context& context, VariableId variable, const Syntax& region, DimensionName name);
-/// Whether a group with this shape and these dimensions lies over the regions that `field` is one
-/// of. An index of the field means nothing to any other group.
-bool has_field(const Context& context, const Shape& shape, const std::set<DimensionName>& names,
-               const Field& field);
-/// Lets that see through the `own` names that a tied function gives to what it was `passed`.
-void note_passed_names(Context& context, std::span<const DimensionName> own,
-                       std::span<const DimensionName> passed);
 /// Whether the group stands for the field that the present function is tied to.
 bool is_tied(const Context& context, const Group& group);
 /// Whether an index of one field is in force, or has been given to the present function.
 bool has_field_index(const Context& context);
+
+/// What the code that `check` checks takes of the field that a function is tied to: by reading a
+/// group, through a name, or in a call. A tuple beside the field's elements is shared out.
+Takes taken_by(Context& context, const std::function<void()>& check);
+inline void note_taken(Context& context, Takes takes) {
+  context.taken = std::max(context.taken, takes);
+}
+/// The names in `pattern` have been given a value that `takes` this much.
+void note_holders(Context& context, const Syntax& pattern, Takes takes);
 
 /// Null unless the value depends on an index of one field.
 TiePointer tie_of(const Context& context, const Expr& value);
@@ -39,7 +41,7 @@ void require_certain(const Context& context, const Tie& tie, Span use);
 
 /// Ties `callee` to a field, if it gets an index of that field: as an argument, or by what it, or a
 /// function among them, has captured.
-void tie_call(Context& context, FunctionName& callee, Arguments& arguments, const Syntax& call);
+void tie_call(Context& context, FunctionName& callee, Arguments& arguments);
 /// In a tied function, `at(x, 0)` is of that field, as `x[0]` is. Gives the tie to try for such a
 /// call. It does not suit a function that computes whole arrays, or prints.
 TiePointer inherited_tie(const Context& context, const FunctionName& callee,

@@ -4,12 +4,11 @@
 
 #include "front/check/field_indices.h"
 #include "front/check/groups.h"
+#include "front/check/regions.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {
 namespace {
-
-using Takes = PartType::Takes;
 
 std::optional<Region> region_in(const Context& context, const ArrayExpr& field) {
   if (const auto* region = std::get_if<Region>(&field.entity)) return *region;
@@ -17,11 +16,14 @@ std::optional<Region> region_in(const Context& context, const ArrayExpr& field) 
 }
 
 std::vector<DimensionName> dimension_names(const Context& context, const ArrayExpr& field) {
-  return region_in(context, field).value_or(Region{}).names;
+  const std::optional<Region> region = region_in(context, field);
+  return region ? names_of(*region) : std::vector<DimensionName>();
 }
 
 void note_names(const Context& context, const Group& group, FormulaType& type) {
-  type.names.merge(names_in(context, group));
+  FieldNames names = names_in(context, group);
+  type.names.resize(names.size());
+  for (std::size_t field = 0; field < names.size(); ++field) type.names[field].merge(names[field]);
   if (!group.shape.is_generic) return;
   const std::vector<DimensionName> last = dimension_names(context, group.fields->back());
   for (const DimensionName name : dimension_names(context, group.fields->front()))
@@ -108,10 +110,28 @@ Entity take_field(Context& context, const Group& group, Takes takes, Span span) 
   if (group.field) return computed(context, (*group.fields)[*group.field]);
   if (is_tied(context, group)) {
     require_certain(context, *context.names.tie, span);
+    note_taken(context, takes);
     return computed(context, (*group.fields)[context.names.tie->field.number]);
   }
   add_group(context, group, takes, span);
   return computed(context, group.fields->front());
+}
+
+/// Whether a tied function's formula, such as `x[k] * weights[k]`, has its field's elements beside
+/// a whole group. As in the statement that calls it, that group then gives the same field.
+bool mixes_fields(const Context& context, const FormulaType& type) {
+  const Names& names = context.names;
+  return names.tie && names.tied == Names::Tied::generic_groups &&
+         context.taken == Takes::elements && type.shape &&
+         agree(*type.shape, names.tie->field.shape) &&
+         !(type.formula && type.formula->kind == Syntax::Kind::tuple);
+}
+
+/// A mistake may come of taking `(0, b)` for one array, before the group beside it was met.
+void separate_unlike_tuples(FormulaType& type) {
+  for (const auto& [written, part] : type.parts)
+    if (part.has_unlike_items && type.shape && type.shape->parts.size() == written->operands.size())
+      type.separate_tuples.insert(written);
 }
 
 }  // namespace
@@ -123,17 +143,32 @@ void find_type(Context& context, FormulaType& type, const std::function<void()>&
   // What a tuple is may show only to its right, as in `(0, b) * m`. That can change how the next
   // one is read, so typing goes on until no more are found.
   std::set<const Syntax*> separate;
-  const auto is_settled = [&] {
-    check();
-    return std::exchange(separate, type.separate_tuples) == type.separate_tuples;
+  const Temporarily tied(context.names.tied, context.names.tied);
+  const auto has_news = [&] {
+    const bool mixes = mixes_fields(context, type);
+    if (mixes) context.names.tied = Names::Tied::all_groups;
+    return std::exchange(separate, type.separate_tuples) != type.separate_tuples || mixes;
   };
-  while (!keep_if(context, is_settled)) {
-    type.separate_tuples = separate;
-    if (would_pass(context, check)) continue;
-    type.separate_tuples.clear();  // A function takes only tuples.
-    check();
-    break;
-  }
+  const auto is_settled = [&] {
+    const std::size_t failures = context.failures;
+    try {
+      check();
+    } catch (const Mistake&) {
+      separate_unlike_tuples(type);
+      if (context.failures != failures || !has_news()) throw;
+      return false;
+    }
+    return !has_news();
+  };
+  taken_by(context, [&] {
+    while (!keep_if(context, is_settled)) {
+      type.separate_tuples = separate;
+      if (would_pass(context, check)) continue;
+      type.separate_tuples.clear();  // A function takes only tuples.
+      check();
+      break;
+    }
+  });
   for (const auto& [written, part] : type.parts)
     if (outer && part.made) outer->parts[written].made = part.made;
 }
@@ -193,10 +228,12 @@ void take_only_dimension(Context& context, const Syntax& written, DimensionName 
     type->parts[taker].takes = Takes::shared_dimension;
 }
 
-std::set<DimensionName> names_in(const Context& context, const Group& group) {
-  std::set<DimensionName> names;
-  for (const ArrayExpr& field : *group.fields)
-    for (const DimensionName name : dimension_names(context, field)) names.insert(name);
+FieldNames names_in(const Context& context, const Group& group) {
+  FieldNames names;
+  for (const ArrayExpr& field : *group.fields) {
+    const std::vector<DimensionName> own = dimension_names(context, field);
+    names.emplace_back(own.begin(), own.end());
+  }
   return names;
 }
 

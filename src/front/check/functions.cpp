@@ -8,7 +8,7 @@
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
-#include "front/check/field_indices.h"
+#include "front/check/field_regions.h"
 #include "front/check/group_results.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
@@ -179,6 +179,8 @@ void check_instance(Context& context, FunctionName function, CallBinding binding
   Temporarily sizes(context.sizes_may_be_unknown, false);
   tree::Function checked{written.name.text, written.name.span};
   const Temporarily tie(context.names.tie, function.tie);
+  const Temporarily taken(context.taken, Takes::nothing);
+  if (function.tie) instance.takes = Takes::elements;  // For recursive calls.
   const std::vector<Entity> hidden = receive_hidden(context, checked, binding);
   receive_captures(context, function.captures, binding, hidden);
   Temporarily names(context.names, names_around(function));
@@ -214,6 +216,7 @@ void check_instance(Context& context, FunctionName function, CallBinding binding
        tree::has_statement<tree::DeclareArray>(checked.body) ||
        tree::has_statement<tree::Print>(checked.body)))
     throw Mistake();
+  if (function.tie) instance.takes = context.taken;
   instance.result = context.routine.result;
   add_result_parameters(context, *instance.result, checked);
   return_inouts(checked, inouts);
@@ -300,7 +303,9 @@ void convert_results(Context& context, tree::Block& body, const Type& type) {
 Instantiation& instantiate(Context& context, FunctionName function, const CallBinding& binding,
                            Span use, Called called) {
   const InstanceKey key{function.syntax, binding.key + (called == Called::once ? "" : "each")};
-  if (Instantiation* known = find_instance(context, context.functions, key, values_of(binding))) {
+  const auto passed = passed_names(binding, *function.syntax, binding.names.scopes.back());
+  if (Instantiation* known =
+          find_instance(context, context.functions, key, values_of(binding), passed)) {
     known->called_recursively |= !known->finished;
     for (VariableId parameter : known->parameters)
       context.variables[parameter].passed_recursively |= !known->finished;

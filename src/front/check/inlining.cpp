@@ -7,6 +7,7 @@
 #include "front/check/element_prints.h"
 #include "front/check/evaluations.h"
 #include "front/check/expressions.h"
+#include "front/check/field_indices.h"
 #include "front/check/names.h"
 #include "front/check/specialise.h"
 #include "front/check/statements.h"
@@ -92,11 +93,15 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
   Pushed scope(context.names.scopes);
   for (const syntax::Stmt& statement : lets) {
     const auto& let = std::get<syntax::Declare>(statement.node);
-    Expr value = check_value(context, *let.value);
+    Expr value;
+    const Takes takes = taken_by(context, [&] { value = check_value(context, *let.value); });
     if (let.type) value = coerce(context, std::move(value), check_type(context, *let.type), "this");
     if (may_print(context, value))
       evaluations.require(std::exchange(value, silenced(context, value)));
-    for (const Syntax* pattern : let.patterns()) name_parts(context, *pattern, value, evaluations);
+    for (const Syntax* pattern : let.patterns()) {
+      name_parts(context, *pattern, value, evaluations);
+      note_holders(context, *pattern, takes);
+    }
   }
   Expr value = coerce(context, check_value(context, *last->value), *result.type, "the result");
   value = with_source(bounded(std::move(value)), Expr::Source::passed);

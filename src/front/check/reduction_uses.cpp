@@ -7,6 +7,7 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/field_indices.h"
+#include "front/check/field_regions.h"
 #include "front/check/groups.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
@@ -259,26 +260,37 @@ bool suits_pairs(Context& context, const Syntax& call) {
   });
 }
 
+/// Of a reduction of this `type`, which uses an index of one field.
+bool stays_within_field(const Context& context, const FormulaType& type, const Tie& tie, Span use) {
+  const Relation relation = relation_to(context, *type.shape, type.names, tie.field);
+  if (relation == Relation::unclear && tie.is_certain)
+    throw Mistake("several-fields", use, "{} could be meant for one field, or for all",
+                  quote(context, use))
+        .note("it uses an index of one field, and its regions may or may not be that index's")
+        .help(
+            "for the one field, pass both records as parameters over one generic region; for all, "
+            "reduce each field by itself");
+  if (relation == Relation::same) require_certain(context, tie, use);
+  return relation == Relation::same;
+}
+
 /// One result for all the fields of any groups in the reduction. Nothing if it uses an index of one
 /// field, as in `[i in R] y = sum[j in R](w(i, j) * x[j])`, and so belongs to that field.
 std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, FormulaType::Kind kind) {
   const Temporarily all(context.names.tied, Names::Tied::none);
+  const Temporarily of_no_field(context.taken, Takes::nothing);
   FormulaType type{kind};
   std::vector<CheckedUse> fields = check_each_field(
       context, call, type,
       [&](const Syntax& one, std::size_t) { return check_as_fold(context, one, Joining::fields); });
-  const auto goes_by_field = [](const auto& part) {
-    return part.second.takes >= PartType::Takes::region;
-  };
+  const auto goes_by_field = [](const auto& part) { return part.second.takes >= Takes::region; };
   if (std::ranges::none_of(type.parts, goes_by_field))
     return result_of(context, std::move(fields[0]), call.span);
   const FormulaType* outer = context.names.typing;
   for (const CheckedUse& field : fields)
     if (const TiePointer tie = tie_of(context, field.fold);
-        tie && has_field(context, *type.shape, type.names, tie->field)) {
-      require_certain(context, *tie, call.span);
+        tie && stays_within_field(context, type, *tie, call.span))
       return std::nullopt;
-    }
   // In code over a generic region, a named tuple too would be an array of pairs for one array.
   if ((type.nested_tuple && suits_pairs(context, call)) ||
       std::ranges::all_of(type.shape->parts, &Shape::is_generic))

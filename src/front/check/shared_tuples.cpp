@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "front/check/field_indices.h"
 #include "front/check/groups.h"
 
 namespace tessel::check {
@@ -35,17 +36,24 @@ bool has_equal_parts(const Expr& tuple) {
 /// Whether the parts of `tuple` go one to each field. Otherwise it goes whole to every field, as
 /// the distance does that is added to an index. The answer never follows from the number of fields:
 /// where both could be meant, it is refused.
-bool is_shared_out(const Context& context, const Expr& tuple, const Operand& other,
+bool is_shared_out(const Context& context, const Operand& operand, const Operand& other,
                    const Field& field) {
+  const Expr& tuple = operand.value;
   const Shape own = top_shape_of(tuple.type);
   if (!own.names.empty() && own.names == field.shape.names) return true;
-  if (field.is_for_one_array && !takes_elements(context, *other.written)) return false;
+  if (field.is_for_one_array && !takes_elements(context, *other.written) &&
+      !(context.names.tie && other.takes == Takes::elements))
+    return false;
+  // A tied function cannot see whether `x[c] * c` is meant for a target or for a sum.
+  if (context.names.tie && operand.takes != Takes::part_of_tuple && tie_of(context, tuple))
+    return false;
   const bool suits_fields = agree_at_top(own, field.shape);
   const bool is_index = follows_any_index(context, tuple);
   if (agree_at_top(own, top_shape_of(other.value.type)) &&
       depth_of(tuple.type) <= depth_of(other.value.type)) {
-    const bool makes_index = std::ranges::all_of(other.value.type.fields, &Type::is_integer) &&
-                             (is_index || follows_any_index(context, other.value));
+    const bool makes_index =
+        std::ranges::all_of(other.value.type.fields, &Type::is_integer) &&
+        (is_index || follows_any_index(context, other.value) || tie_of(context, other.value));
     if (suits_fields && !makes_index && !has_equal_parts(tuple))
       refuse_two_levels(context, tuple, field.shape);
     return false;
@@ -104,12 +112,20 @@ void keep_items_apart(FormulaType& type, const Syntax& written, bool is_argument
       keep_items_apart(type, operand, is_argument || is_call);
 }
 
+std::optional<Field> field_taken(const Context& context, const Operand& operand) {
+  if (std::optional<Field> field = field_of(context, *operand.written)) return field;
+  if (!context.names.tie || context.names.tied == Names::Tied::none ||
+      operand.takes < Takes::region)
+    return std::nullopt;
+  return context.names.tie->field;
+}
+
 }  // namespace
 
 void share_out(Context& context, Operand& operand, const Operand& other) {
-  if (operand.value.type.kind != Type::Kind::tuple || field_of(context, *operand.written)) return;
-  const std::optional<Field> field = field_of(context, *other.written);
-  if (!field || !is_shared_out(context, operand.value, other, *field)) return;
+  if (operand.value.type.kind != Type::Kind::tuple || field_taken(context, operand)) return;
+  const std::optional<Field> field = field_taken(context, other);
+  if (!field || !is_shared_out(context, operand, other, *field)) return;
   const bool has_arrays = find_free_index(context, operand.value) != nullptr;
   operand.value = part_for(*field, std::move(operand.value), other.value.type);
   if (field->low_rank) refuse_stretching(context, operand, *field->low_rank);

@@ -9,6 +9,7 @@ namespace tessel::check {
 struct Operand {
   const Syntax* written;
   Expr value;
+  Takes takes = Takes::nothing;  // In a tied function: of its field.
 };
 
 /// If `operand` is such a tuple, leaves the part that belongs to the field of `other`.

@@ -11,6 +11,7 @@
 #include "front/check/element_prints.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/field_indices.h"
 #include "front/check/functions.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
@@ -153,8 +154,15 @@ void require_whole_arrays(Context& context, const tree::Block& block, Span span)
 void dispatch(Context& context, const syntax::Stmt& statement) {
   const Span span = statement.span;
   match(
-      statement.node, [&](const syntax::Declare& node) { check_declare(context, node, span); },
-      [&](const syntax::Assign& node) { check_assign(context, node, span); },
+      statement.node,
+      [&](const syntax::Declare& node) {
+        const Takes takes = taken_by(context, [&] { check_declare(context, node, span); });
+        for (const Syntax* pattern : node.patterns()) note_holders(context, *pattern, takes);
+      },
+      [&](const syntax::Assign& node) {
+        note_holders(context, node.target,
+                     taken_by(context, [&] { check_assign(context, node, span); }));
+      },
       [&](const syntax::Evaluate& node) { check_call_statement(context, node.call); },
       [&](const syntax::Prefixed& node) { check_prefixed(context, node); },
       [&](const syntax::If& node) { check_if(context, node, span); },

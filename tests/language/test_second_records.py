@@ -1,0 +1,66 @@
+"""An index of one field beside a record other than its own. tests/random/field_programs.py draws many more."""
+
+import pytest
+
+HEAD = """region Line = [0..3]
+region Picks = [0..3]
+record Pair { a, b: [Line] f64 }
+var model = Pair(a = 1, b = 2)
+var weights = Pair(a = 1, b = 50)
+var picks: ([Picks] f64, [Picks] f64) = (1, 50)
+fn before<S>(values: [S] f64, k: int) = sum[j in S where j < k](values[j])
+"""
+
+
+def generic(body, shown="f(model).b"):
+    return f"fn f<R>(x: [R] f64) {{ var y: [R] f64; {body}; return y }}\nprint {shown}"
+
+
+MEANINGS = {
+    "top_level": (generic("[i in R] y = before(weights, i)"), "[ 0 50 100]"),
+    "other_regions_first": (generic("[i in R] y = before(weights, i)", "f((picks.0, picks.1) * picks).1, f(model).b"), "[ 0 51 102] [ 0 50 100]"),
+    "one_shape_over_two_regions": (
+        "var own: ([Line] f64, [Line] f64)\n" + generic("[i in R] y = before(picks, i)", "0")
+        + "\nfn outer<Q>(z: [Q] f64) = f(z)\nprint outer(own).1, outer(picks).1, outer(own).1",
+        "0 [ 0 51 102] [ 0 50 100] [ 0 51 102]",
+    ),
+    "one_helper_for_two_regions": (
+        "var own: ([Line] f64, [Line] f64)\nfn so_far(k: int) = before(picks, k)\n" + generic("[i in R] y = so_far(i)", "f(own).1, f(picks).1"),
+        "[ 0 51 102] [ 0 50 100]",
+    ),
+    "stacked_data": ("var d: ([Picks] f64, [Line] f64) = (1, 50)\n" + generic("[i in R] y = before(d, i)"), "[ 0 51 102]"),
+    "index_of_the_weights": (generic("[i in region_of(weights)] y = before(x, i)"), "[0 2 4]"),
+    "recursion": (
+        "fn f<R>(x: [R] f64, n: int) -> [R] f64 { if n == 0 { return x }; var y = f(x, n - 1); [i in R] y += before(weights, i); return y }\n"
+        "print f(model, 2).b",
+        "[ 2 102 202]",
+    ),
+    "element_of_each": (generic("fn weigh(k: int) = weights[k] * x[k]; [i in R] y = weigh(i)"), "[100 100 100]"),
+    "named_element_of_a_tuple": (generic("fn weigh(k: int) { let w = picks[k]; return w * x[k] }; y = sum[i in R](weigh(i))"), "[303 303 303]"),
+    "weights_beside_a_total": (generic("fn weigh(k: int) = k * sum(x) * (1, 2); [i in R] y = weigh(i)"), "[ 0 18 36]"),
+    "fields_by_name": (generic("fn weigh(k: int) { let (v, w) = (x[k], weights[k]); return v * (w.a + w.b) }; [i in R] y = weigh(i)"), "[102 102 102]"),
+    "pair_for_one_element": (generic("fn both(k: int) = (x[k], 5 * x[k]); [i in R] y = both(i).0"), "[2 2 2]"),
+    "pair_of_two_records": (generic("fn both(k: int) = (x[k] * weights[k], x[k]); [i in R] y = both(i).0"), "[100 100 100]"),
+    "bounds_from_a_total": (generic("fn span(k: int) { let (lo, hi) = sum(x) * (1, 2); return x[k] + hi - lo }; [i in R] y = span(i)"), "[11 11 11]"),
+    "moment": (
+        "var image: ([Line, Picks] f64, [Line, Picks] f64) = 1\n"
+        "fn f<R>(x: [R] f64) { fn moment(c) = x[c] * c; return sum[c in R](moment(c)) }\nprint f(image)",
+        "(18, 18)",
+    ),
+    "step_from_an_element": (
+        "var image: ([Line, Picks] f64, [Line, Picks] f64) = (1, 2)\n"
+        + generic("fn ahead(c) = (c + (int(x[c]), 0) + (0, 1)).1; [c in R] y = ahead(c)", "f(image).1[0, 1]"),
+        "2",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", MEANINGS)
+def test_meaning(tessel, case):
+    text, meant = MEANINGS[case]
+    assert " ".join(tessel("run", tessel.write(HEAD + text), "--interpret").stdout.split()) == meant
+
+
+def test_two_generic_regions_that_are_given_the_same_one_are_refused(tessel):
+    text = "fn f<R, S>(x: [R] f64, w: [S] f64) { var y = x; [i in R] y = before(w, i); return y }\nprint f(model, weights)"
+    assert "over one generic region" in tessel("check", tessel.write(HEAD + text), status=1).stderr
