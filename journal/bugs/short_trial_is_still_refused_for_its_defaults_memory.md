@@ -1,13 +1,13 @@
-# A short trial is still refused for its default's memory (open)
+# A short trial was still refused for its default's memory
 
 **Found by.** A check of a fix.
 
-**Showed.** A history of which `--set` leaves ten rows is refused for 800 GB, if the tunable is an end time, a first step or an interval. Release 0.2.0 ran it.
+**Showed.** A history of which `--set` leaves ten rows was refused for 800 GB, if the tunable was an end time, a first step, an interval or a switch. Release 0.2.0 ran it.
 
-**Cause.** [Storage is chosen](tunable_makes_a_thin_array_dense.md) only at the defaults, and with every integer at 1.
+**Cause.** [Storage was chosen](tunable_makes_a_thin_array_dense.md) at the defaults, and with every integer at 1. That guessed which value stores least.
 
-**Fix.** **Not fixed,** and nothing was tried.
+**Fix.** No value is guessed. The second choice takes any loop that a tunable bounds to make one trip, any such region to have one index, and any such branch not to be taken.
 
-**Cost.** None yet.
+**Cost.** A few more large arrays start sparse, and become dense as they fill.
 
-**Test.** In `tests/launch/test_open_cases_of_tunables.py`, expected to fail.
+**Test.** `tests/launch/test_short_trials.py`.

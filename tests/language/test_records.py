@@ -136,6 +136,10 @@ MEANINGS = {
         "record S { a: [X] f64, shift: f64 }\nlet s = S(ramp, 5)\nprint sum(s), size(s), max_at(s).index",
         "8 3 2",
     ),
+    "number_outside_a_mask": (
+        "record Shifted { vp: [X] f64, vs: f64 }\n" + generic("y = x; [R where y < 2] y = 0", "Shifted(ramp, 7)"),
+        "7",
+    ),
     "sparse_parameter": ("fn f(w: sparse [X] f64) = sum(w * (1 / ramp))\nramp[0] = 0\nprint f(ramp)", "1"),
 }
 REFUSALS = {

@@ -24,7 +24,7 @@ void store_number(Context& context, const syntax::Assign& statement, FieldStore&
   std::optional<Operator> op = statement.op;
   const Domain& point = *store.domain;
   if (!point.mask.empty() || find_free_index(context, store.value)) {
-    Expr element = store_hidden(context, point, {"", span}, store.target);
+    Expr element = store_hidden(context, {point.region, point.indices}, {"", span}, store.target);
     assign(context, statement.target.span, element, std::exchange(op, {}), std::move(store.value),
            span);
     element.operands = {integer(0)};

@@ -35,7 +35,8 @@ std::optional<double> size_of_region(const Value& region) {
 
 class Seer {
  public:
-  Seer(const Program& program, const Settings& settings) : program_(program), settings_(settings) {
+  Seer(const Program& program, const Settings& settings, Tuned tuned)
+      : program_(program), settings_(settings) {
     for_each_node<Assign>(program, [&](const Assign& assign, Span) {
       const Expr* root = &assign.target;
       while (root->op != Op::variable) root = &root->operands[0];
@@ -44,6 +45,7 @@ class Seer {
     for_each_node<Write>(
         program, [&](const Write& write, Span) { writes_paths_ |= write.file.name.empty(); });
     for (const Parameter& parameter : program.parameters) {
+      if (parameter.is_tunable && tuned == Tuned::least) tuned_.insert(parameter.variable);
       const auto& [name, type, span] = program.variables[parameter.variable];
       if (const auto set = settings.parameters.find(name); set != settings.parameters.end())
         given_[parameter.variable] = parse_value(name, type, set->second);
@@ -73,7 +75,14 @@ class Seer {
       if (const auto array = names_[node.array].array) arrays_[*array].is_filled_otherwise = true;
   }
 
+  bool is_tuned(const Expr& expr) const {
+    return find_expr(expr, [&](const Expr& part) {
+             return part.op == Op::variable && tuned_.contains(VariableId(part.id));
+           }) != nullptr;
+  }
+
   void visit(const Declare& declare) {
+    if (declare.value && is_tuned(*declare.value)) tuned_.insert(declare.variable);
     const auto given = given_.find(declare.variable);
     values_[declare.variable] = given != given_.end() ? given->second
                                 : declare.value       ? evaluate(*declare.value)
@@ -87,17 +96,21 @@ class Seer {
     arrays_.push_back({declare.array, extents_of(named.region)});
   }
 
+  std::optional<double> indices_in(const Expr& region) {
+    return is_tuned(region) ? 1 : size_of_region(evaluate(region));
+  }
+
   void visit(const Parallel& statement) {
     const Named target = names_[statement.array];
-    if (!target.array) return;
+    if (!target.array || *target.array < first_in_branch_) return;
     ForeseenArray::Store store{&statement, times_ / target.times,
-                               size_of_region(evaluate(statement.domain.region))};
+                               indices_in(statement.domain.region)};
     const auto is_keyed = [](const Expr& part) {
       return part.op == Op::reduce && part.reduce[0].form == Reduce::Form::keyed;
     };
     if (const Expr* keyed = find_expr(statement.value, is_keyed)) {
       store.by_key = &keyed->reduce[0];
-      store.keyed_elements = size_of_region(evaluate(store.by_key->domain.region));
+      store.keyed_elements = indices_in(store.by_key->domain.region);
     }
     arrays_[*target.array].stores.push_back(store);
   }
@@ -105,15 +118,21 @@ class Seer {
   void visit(const If& branch) {
     const Value condition = evaluate(branch.condition);
     // In a loop, the middle trip does not speak for the others.
-    const bool is_settled = condition && times_ == 1;
+    const bool is_optional = times_ == 1 && is_tuned(branch.condition);
+    const bool is_settled = condition && times_ == 1 && !is_optional;
+    const std::size_t outer = first_in_branch_;
+    if (is_optional) first_in_branch_ = arrays_.size();
     if (!is_settled || holds(*condition)) visit(branch.then);
     if (!is_settled || !holds(*condition)) visit(branch.otherwise);
+    first_in_branch_ = outer;
   }
 
   void visit(const Loop& loop) {
     const Value range = loop.counter ? evaluate(loop.counter->range) : std::nullopt;
     if (loop.counter) values_[loop.counter->variable] = range ? middle_of(*range) : Value();
-    const double trips = std::clamp(size_of_region(range).value_or(kUnknownTrips), 1.0, 1e15);
+    const std::optional<double> count =
+        loop.counter ? indices_in(loop.counter->range) : std::nullopt;
+    const double trips = std::clamp(count.value_or(kUnknownTrips), 1.0, 1e15);
     const double outer = std::exchange(times_, times_ * trips);
     visit(loop.prelude);
     visit(loop.body);
@@ -124,8 +143,10 @@ class Seer {
     const Function& function = program_.functions[call.function];
     Return result;
     if (++calls_ <= kMostCalls && active_.insert(call.function).second) {
-      for (std::size_t i = 0; i < call.values.size(); ++i)
+      for (std::size_t i = 0; i < call.values.size(); ++i) {
         values_[function.parameters[i]] = evaluate(call.values[i]);
+        if (is_tuned(call.values[i])) tuned_.insert(function.parameters[i]);
+      }
       for (std::size_t i = 0; i < call.arrays.size(); ++i)
         names_[function.array_parameters[i]] = names_[call.arrays[i]];
       visit(function.body);
@@ -223,7 +244,8 @@ class Seer {
 
   const Program& program_;
   const Settings& settings_;
-  std::set<VariableId> changing_;
+  std::set<VariableId> changing_, tuned_;
+  std::size_t first_in_branch_ = 0;  // Of `arrays_`, if a tunable decides the branch at hand.
   bool writes_paths_ = false;
   std::map<VariableId, Value> given_, values_;
   std::map<ArrayId, Named> names_;
@@ -235,8 +257,9 @@ class Seer {
 
 }  // namespace
 
-std::vector<ForeseenArray> foresee_arrays(const Program& program, const Settings& settings) {
-  return Seer(program, settings).run();
+std::vector<ForeseenArray> foresee_arrays(const Program& program, const Settings& settings,
+                                          Tuned tuned) {
+  return Seer(program, settings, tuned).run();
 }
 
 }  // namespace tessel::interpret

@@ -27,7 +27,14 @@ struct ForeseenArray {
   bool is_filled_otherwise = false;  // From a file, by a transform or by an extern function.
 };
 
+/// What is made of the stores whose number a tunable decides.
+enum class Tuned {
+  as_set,
+  least,  // One trip of such a loop, one index of such a region, and neither of such branches.
+};
+
 /// It reads the headers of the inputs whose shapes give regions theirs.
-std::vector<ForeseenArray> foresee_arrays(const tree::Program& program, const Settings& settings);
+std::vector<ForeseenArray> foresee_arrays(const tree::Program& program, const Settings& settings,
+                                          Tuned tuned);
 
 }  // namespace tessel::interpret

@@ -162,23 +162,19 @@ compiler::Options compiler_options(const ProgramOptions& options, const LoadedPr
                                    int tiles) {
   const lower::FileFormats formats =
       formats_of_files(program.tree, program.input_directory, program.bindings);
-  const auto choose_with = [&](const auto& parameters) {
+  // Storage decides bits, so it may not depend on the values that the tunables start with. An array
+  // starts sparse if it would at their defaults, or with the fewest stores that they could leave.
+  auto at_defaults = program.parameters;
+  for (const tree::Parameter& parameter : program.tree.parameters)
+    if (parameter.is_tunable) at_defaults.erase(program.tree.variables[parameter.variable].name);
+  const auto choose = [&](interpret::Tuned tuned) {
     const auto arrays = interpret::foresee_arrays(
-        program.tree, {parameters, program.input_directory, "", program.bindings});
+        program.tree, {at_defaults, program.input_directory, "", program.bindings}, tuned);
     return lower::choose_by_size(program.tree, formats, arrays, tiles);
   };
-  // Storage decides bits, so it may not depend on the values that the tunables start with. An array
-  // starts sparse if it would at their defaults, or with every count among them at 1.
-  auto at_defaults = program.parameters, at_ones = program.parameters;
-  for (const tree::Parameter& parameter : program.tree.parameters) {
-    if (!parameter.is_tunable) continue;
-    const auto& variable = program.tree.variables[parameter.variable];
-    at_defaults.erase(variable.name);
-    at_ones.erase(variable.name);
-    if (variable.type == Type::integer()) at_ones[variable.name] = "1";
-  }
-  auto sizes = choose_with(at_defaults);
-  if (at_ones != at_defaults) sizes.start_sparse.merge(choose_with(at_ones).start_sparse);
+  auto sizes = choose(interpret::Tuned::as_set);
+  if (std::ranges::any_of(program.tree.parameters, &tree::Parameter::is_tunable))
+    sizes.start_sparse.merge(choose(interpret::Tuned::least).start_sparse);
   return {.fuse = !options.no_fusion, .formats = formats, .sizes = sizes};
 }
 
