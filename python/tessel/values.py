@@ -1,5 +1,6 @@
 """Python's values in Tessel's terms. Every way of passing one goes through here."""
 from collections.abc import Iterable, Sequence
+from enum import Enum
 from numbers import Integral, Number
 from typing import Any
 
@@ -166,6 +167,8 @@ def spelling(value):
 
 
 def _scalar_spelling(value: Any) -> str:
+    if isinstance(value, Enum):
+        value = value.value
     if value is not np.ma.masked and isinstance(value, (np.generic, np.ndarray)) and value.dtype.kind not in "mM":
         value = as_array(value).item()
     if value is None or value is np.ma.masked or (isinstance(value, Iterable) and not isinstance(value, str) and not hasattr(value, "ndim")):

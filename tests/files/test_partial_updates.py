@@ -186,3 +186,39 @@ def test_tuples_keep_names_that_no_program_could_spell(tessel, tmp_path):
     for _ in range(2):
         tessel("run", tessel.write('input t: [0..?] (f64, f64) from "a.npy"\nwrite t to "a.npy"'), "--interpret")
         assert np.load(tmp_path / "a.npy").dtype == records.dtype
+
+
+@pytest.mark.parametrize("old, program, new", [
+    ("event,time\n1,2.5\n", 'input t: [0..?] (time: f64, event: int)\nwrite (t.time, t.event)', None),
+    ("station,time\nA,2.5\n", 'input t: [0..?] f64 from "t.csv:time"\nwrite (t, t)', None),
+    ("station,time\nA,2.5\n", 'input t: [0..?] f64 from "t.csv:time"\nvar m: [0..1, 0..3] f64\nwrite m', None),
+    ("0,1\n1.5,2.5\n", 'input t: [0..?, 0..?] f64 from "t.csv:header=numbers"\nvar m: [0..1, 0..3] f64\nwrite m', None),
+    ("event,time\n1,2.5\n", 'input t: [0..?] (event: int, time: f64)\nwrite (t.event, t.time + 1)', "event,time\n1,3.5\n"),
+    ("time\n2.5\n", 'input t: [0..?] f64 from "t.csv:time"\nwrite t + 1', "time\n3.5\n"),
+    ("x,y\n1,2\n", 'input t: [0..?, 0..?] f64\ninput y: [0..?] f64 from "t.csv:y"\nwrite t / y[0]', "x,y\n0.5,1\n"),
+    ("k t\n1 9 # clock wrong\n2 3\n", 'input t: [0..?] (k: int, t: f64)\nwrite t[1..2]', "k t\n2 3\n# was: 1 9 # clock wrong\n"),
+    ("k t # by hand\n1 9\n", 'input t: [0..?] (k: int, t: f64)\nwrite (k = t.k, t = t.t, w = t.k)', "k t w # by hand\n1 9 1\n"),
+    ("# k t\n1 9\n", 'input t: [0..?] (k: int, t: f64)\nwrite (k = t.k, t = t.t, w = t.k)', "# k t w\n1 9 1\n"),
+])
+def test_no_name_or_remark_comes_to_stand_by_other_values(tessel, old, program, new):
+    table = tessel.write(old, "t.csv")
+    done = tessel("run", tessel.write(program + ' to "t.csv"'), "--interpret", status=0 if new else 1)
+    assert table.read_text() == (new or old) and (new or "rite to another file" in done.stderr)
+
+
+def test_a_matlab_file_that_is_named_as_hdf5_is_read_and_written_as_that(tessel, tmp_path):
+    with h5py.File(tmp_path / "m.h5", "w", userblock_size=512) as file:
+        file["m"] = np.arange(4.0).reshape(2, 2)
+        file["m"].attrs["MATLAB_class"] = np.bytes_("double")
+    with open(tmp_path / "m.h5", "r+b") as file:
+        file.write(b"MATLAB 7.3 MAT-file".ljust(116) + bytes(8) + b"\0\2IM")
+    tessel("run", tessel.write('input m: [0..2, 0..2] f64\nwrite m + 1 to "m.h5:m"'), "--interpret")
+    with h5py.File(tmp_path / "m.h5") as file:
+        assert file["m"][:].tolist() == [[1, 2], [3, 4]]
+
+
+def test_the_later_arrays_of_an_npy_file_stay(tessel, tmp_path):
+    with open(tmp_path / "m.npy", "wb") as file:
+        np.save(file, np.ones(3))
+        np.save(file, np.arange(5))
+    assert "would be lost" in tessel("run", tessel.write("input m: [0..?] f64\noutput m"), "--interpret", status=1).stderr

@@ -394,3 +394,13 @@ def test_stored_numbers_after_real_ones_mean_the_same_however_the_program_runs(t
         variable_in(tmp_path / "m.nc", "i2", [1], scale_factor=0.5)
         seen.add(tessel("run", program, *way).stdout)
     assert len(seen) == 1
+
+
+@pytest.mark.parametrize("way", ["-n", "--simulate-machines"])
+def test_a_scalar_dataset_stays_one_and_is_updated_once(tessel, tmp_path, way):
+    with h5py.File(tmp_path / "m.h5", "w") as file:
+        file["dt"] = 0.5
+    for _ in range(2):
+        tessel("run", tessel.write('input dt: [0..1] f64 from "m.h5"\nwrite dt / 2 to "m.h5:dt"'), way, 2, "--job", "job")
+        with h5py.File(tmp_path / "m.h5") as file:
+            assert file["dt"].shape == () and file["dt"][()] == 0.25

@@ -1,4 +1,5 @@
 """What a caller gives arrives as it is, or is refused; and what a run has made is kept."""
+import enum
 import os
 import signal
 import sys
@@ -101,6 +102,11 @@ def test_each_call_tests_the_checksums_of_what_it_reads(tmp_path):
         (tmp_path / "speed.npz").write_bytes(damaged)
         with pytest.raises(package.Mistake, match="damage"):
             job.fastest()
+
+
+def test_a_member_of_an_enumeration_is_its_value():
+    method = enum.Enum("Method", {"CG": "cg"}, type=str).CG
+    assert printed('param method = "", both = ["", ""]\nprint method, both[1]', params={"method": method, "both": [method] * 2}) == "cg cg\n"
 
 
 def test_strings_among_parameters_arrive_whole():

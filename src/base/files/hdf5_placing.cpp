@@ -163,8 +163,7 @@ class Placing {
         return std::nullopt;
       }
       const Hdf5Id space(hdf5().H5Dget_space(*old));
-      if (request_.is_netcdf && is_scalar(space) && shape_ == Shape{1} && request_.pieces.empty())
-        shape_.clear();
+      if (is_scalar(space) && shape_ == Shape{1} && request_.pieces.empty()) shape_.clear();
       const bool is_alike = hdf5().H5Sget_simple_extent_type(space) != H5S_NULL &&
                             extents_of(space) == shape_ &&
                             hdf5().H5Tequal(Hdf5Id(hdf5().H5Dget_type(*old)), type_) > 0;

@@ -43,6 +43,7 @@ class Hdf5Source : public BufferedSource {
   std::uint64_t hash_unmarked(Share share, bool is_netcdf, const std::optional<Type>& as = {}) {
     const auto none = [](const char*) { return std::optional<NetcdfAttribute>(); };
     const Element hashed = as ? element_of(*as) : element;
+    if (shape.empty()) shape = {1};  // As a scalar is staged.
     packing_ = is_netcdf && !packing_.empty()
                    ? packing_from(hashed.fields[0].number, false, none).describe()
                    : "";

@@ -149,6 +149,12 @@ std::unique_ptr<StridedSource> open_npy(std::unique_ptr<ByteSource> contents) {
         "it is truncated: expected {} bytes of data for the shape {}, but found only {}", needed,
         to_string(array->shape), contents->size() - array->offset));
 
+  // `numpy.save` can put further arrays in an open file.
+  if (std::string next(kMagic.size(), '\0');
+      array->offset + needed + std::ssize(next) <= contents->size()) {
+    contents->read_at(array->offset + needed, std::as_writable_bytes(std::span(next)));
+    array->rows_left_out = next == kMagic ? 1 : 0;
+  }
   array->strides = packed_strides(array->shape, item, entry(header, "fortran_order").number != 0);
   array->contents = std::move(contents);
   return array;

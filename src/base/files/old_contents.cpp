@@ -120,16 +120,23 @@ Type expect_whole_update(const Location& output, const Declared& array, const In
 }
 
 TableForm form_to_keep(const Location& output, const Declared& array,
-                       const std::optional<Location>& old, const Intakes& intakes) {
+                       const std::optional<Location>& old, const Intakes& intakes) try {
   if (std::ranges::count(intakes, Format::table, &Intake::format) == 0 || !old || !open_old(*old))
     return {array, separator_for(output)};
   std::optional<TableLayout> layout = layout_of_old(*old, intakes);
+  if (layout && array.element.field_names.empty() && !layout->header.empty() &&
+      !was_read_in_order(*old, intakes))
+    refuse(output,
+           "the program read its columns by name, and this array has no names, so columns would be "
+           "lost or exchanged. Write a record with all of them, or write to another file");
   // A resident job's writes are published at once, so the table may be this array's already.
   if (!layout) layout = layout_of_old(*old, {{.element = array.element}});
   const std::optional<TableForm> form =
       layout ? form_of_update(*old, *layout, array) : std::nullopt;
   if (!form) refuse_to_lose(output, "columns");
   return *form;
+} catch (const Malformed& problem) {
+  refuse(output, problem.what());
 }
 
 void expect_one_array_in_npz(const Location& output, const std::string& earlier) {
@@ -137,7 +144,8 @@ void expect_one_array_in_npz(const Location& output, const std::string& earlier)
   refuse(output,
          fmt::format(
              "an .npz output is one sparse matrix, so `{}` would take the place of `{}`. Give each "
-             "a file of its own, or write both to an .h5 file",
+             "a file of its own, or write both to an .h5 file. If they are one array, give it one "
+             "name in both places",
              output.name, earlier));
 }
 

@@ -82,6 +82,7 @@ std::optional<Format> format_by_contents(const Location& location) try {
   if (named == Format::matlab && !head.empty() && is_text(head))
     return Format::table;  // `save -ascii`
   if (named == Format::raw && !may_be_table) return named;
+  if (named == Format::hdf5 && head.starts_with("MATLAB 7.3")) return named;  // It is both.
   if (starts_as_matlab(head)) return Format::matlab;
   if (is_sac(head, file.size())) return Format::sac;
   // A format without a mark may begin like a record by chance, but not with its six digits.

@@ -172,9 +172,11 @@ class Table : public BufferedSource {
       return;
     }
     if (!may_be_thousands(cell)) return;
+    const bool may_use_commas =
+        layout_.separator == ';' || (layout_.others_have_commas && !layout_.others_have_points);
     const bool is_comma = cell[cell.size() - 4] == ',';
     if (is_comma ? layout_.has_commas && !layout_.has_points
-                 : !layout_.has_commas && (layout_.has_points || layout_.separator != ';'))
+                 : !layout_.has_commas && (layout_.has_points || !may_use_commas))
       return;
     refuse(
         column, "a number with one meaning",

@@ -294,19 +294,22 @@ class Audit {
 
   /// A number such as 0,5 or 12.25 shows which mark is the decimal one.
   void note_decimals(std::string_view row) {
-    const auto is_news = [&](char mark, bool is_seen) {
-      return !is_seen && row.find(mark) != kNone;
-    };
-    if (!is_news(',', layout_.has_commas) &&
-        !(layout_.separator == ';' && is_news('.', layout_.has_points)))
-      return;
-    for (const Column& column : layout_.columns) {
-      if (column.index >= cells_.size()) continue;
-      const std::string_view cell = cells_[column.index];
-      if (may_be_thousands(cell) || !is_number(cell)) continue;
-      layout_.has_commas |= cell.find(',') != kNone;
-      layout_.has_points |= cell.find('.') != kNone;
+    const bool has_comma = row.find(',') != kNone;
+    if (has_comma && layout_.separator != ',' && !layout_.others_have_commas) {
+      for (const std::string_view cell : cells_)
+        if (starts_as_number(cell))
+          note_mark(cell, layout_.others_have_commas, layout_.others_have_points);
     }
+    const bool doubts_points = layout_.separator != ',' && !layout_.has_points;
+    if ((!has_comma || layout_.has_commas) && !(doubts_points && row.find('.') != kNone)) return;
+    for (const Column& column : layout_.columns)
+      if (column.index < cells_.size())
+        note_mark(cells_[column.index], layout_.has_commas, layout_.has_points);
+  }
+
+  static void note_mark(std::string_view cell, bool& has_commas, bool& has_points) {
+    if (may_be_thousands(cell) || cell.find_first_of(",.") == kNone || !is_number(cell)) return;
+    (cell.find(',') != kNone ? has_commas : has_points) = true;
   }
 
   TableLayout& layout_;

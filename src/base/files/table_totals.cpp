@@ -18,39 +18,71 @@ bool is_code(std::string_view cell) {
          std::ranges::none_of(cell, [](unsigned char c) { return std::islower(c) != 0; });
 }
 
+/// Of one column, over some rows.
+struct Sum {
+  double value = 0;
+  double rounding = 0;  // Half of the last decimal place of each.
+  std::int64_t terms = 0;
+
+  void add(std::string_view cell) {
+    std::string buffer;
+    const std::string_view word = respelled(cell, buffer);
+    const double term = real_in(word).value_or(0);
+    if (term == 0 || std::isnan(term)) return;
+    value += term;
+    ++terms;
+    if (const std::size_t point = word.find('.'); point != std::string_view::npos)
+      rounding += 5 * std::pow(0.1, word.size() - point);
+  }
+
+  [[nodiscard]] bool is_stated_by(const Sum& total) const {
+    const double size = std::abs(total.value);
+    return terms > 1 && std::abs(value - total.value) <
+                            std::clamp(rounding + total.rounding, 1e-6 * size, 0.05 * size);
+  }
+};
+
 /// Rows that say Total, and the last if `is_last_too`, may each be the sum of two or more numbers
-/// since the one before. If half of them are, in a column that is read, gives the line of one.
+/// since the one before, or up to the next. If half of them are, in a column that is read, gives
+/// the line of one.
 std::optional<std::int64_t> line_that_adds_up(ByteSource& contents, const TableLayout& layout,
                                               bool is_last_too, std::string& text) {
-  struct Sum {
-    double value = 0;
-    std::int64_t terms = 0;
+  struct Suspect {
+    std::int64_t line = 0;
+    std::string text;
+    std::vector<Sum> values;  // None once it is counted.
+  } suspect;
+  const std::vector<Sum> zeros(layout.columns.size());
+  std::vector<Sum> sums = zeros;
+  std::int64_t rows = 0, suspects = 0, matches = 0, line = 0;
+  const auto compare = [&] {
+    for (std::size_t i = 0; i < suspect.values.size(); ++i) {
+      if (!sums[i].is_stated_by(suspect.values[i])) continue;
+      suspect.values.clear();
+      if (++matches > 1) return;
+      line = suspect.line;
+      text = suspect.text;
+    }
   };
-  std::vector<Sum> sums(layout.columns.size());
   TableCursor cursor(contents, layout.places[0]);
   Cells cells;
-  std::string buffer;
-  std::int64_t rows = 0, suspects = 0, matches = 0, line = 0;
+  const auto add_to = [&](std::vector<Sum>& each) {
+    for (std::size_t i = 0; i < each.size(); ++i) each[i].add(cells[layout.columns[i].index]);
+  };
   while (const auto row = layout.next_row(cursor, cells)) {
     layout.split(*row, cursor.place().lines, cells);
-    const bool is_suspect =
-        (++rows == layout.rows && is_last_too) || std::ranges::any_of(cells, says_total);
-    bool adds_up = false;
-    for (std::size_t i = 0; i < sums.size(); ++i) {
-      const double value = real_in(respelled(cells[layout.columns[i].index], buffer)).value_or(0);
-      adds_up = adds_up ||
-                (sums[i].terms > 1 && std::abs(sums[i].value - value) < 1e-6 * std::abs(value));
-      if (is_suspect)
-        sums[i] = {};
-      else if (value != 0 && !std::isnan(value))
-        sums[i] = {sums[i].value + value, sums[i].terms + 1};
+    if ((++rows < layout.rows || !is_last_too) && std::ranges::none_of(cells, says_total)) {
+      add_to(sums);
+      continue;
     }
-    suspects += is_suspect ? 1 : 0;
-    if (is_suspect && adds_up && ++matches == 1) {
-      line = cursor.place().lines;
-      text = *row;
-    }
+    compare();
+    suspect = {cursor.place().lines, std::string(*row), zeros};
+    add_to(suspect.values);
+    ++suspects;
+    compare();
+    sums = zeros;
   }
+  compare();
   return matches > 0 && 2 * matches >= suspects ? std::optional(line) : std::nullopt;
 }
 

@@ -36,8 +36,10 @@ std::optional<std::vector<std::string>> put_in_order(const TableLayout& layout,
   return std::ranges::count(order, none) == 0 ? std::optional(added) : std::nullopt;
 }
 
-/// False if a row has a cell beyond the columns, which would be lost.
-bool take_notes(ByteSource& contents, const TableLayout& layout,
+/// False if a row has a cell beyond the columns, which would be lost. A remark can end a new row
+/// only if those are as many, and between spaces. Otherwise it stays with its old row, as a
+/// comment.
+bool take_notes(ByteSource& contents, const TableLayout& layout, bool keeps_remarks,
                 std::multimap<std::int64_t, std::string>& notes,
                 std::map<std::int64_t, std::string>& remarks) {
   Cells cells;
@@ -50,8 +52,11 @@ bool take_notes(ByteSource& contents, const TableLayout& layout,
       while (!cells.empty() && cells.back().empty()) cells.pop_back();
       if (cells.size() > layout.width) return false;
       const std::size_t end = cells.empty() ? 0 : cells.back().end() - row.begin();
-      if (const std::size_t mark = row.find('#', end); mark != std::string_view::npos)
+      const std::size_t mark = row.find('#', end);
+      if (mark != std::string_view::npos && keeps_remarks)
         remarks[rows] = row.substr(mark);
+      else if (mark != std::string_view::npos)
+        notes.emplace(INT64_MAX, "# was: " + std::string(row));
       ++rows;
     } else if (*line != kEmptyTable) {
       notes.emplace(rows < layout.rows || rows == 0 ? rows : INT64_MAX, *line);
@@ -97,6 +102,17 @@ std::optional<TableLayout> layout_of_old(const Location& old, const Intakes& int
   return found;
 }
 
+bool was_read_in_order(const Location& old, const Intakes& intakes) {
+  return std::ranges::any_of(intakes, [&](const Intake& intake) {
+    const std::optional<TableLayout> layout = layout_for(old, intake);
+    if (!layout) return false;
+    std::size_t next = 0;
+    for (const TableLayout::Column& column : layout->columns)
+      if (column.patterns.empty() && column.index == next) ++next;
+    return layout->header.empty() || next == layout->width;
+  });
+}
+
 std::optional<TableForm> form_of_update(const Location& old, const TableLayout& layout,
                                         const Declared& array) {
   TableForm form(array, layout.width > 1 ? layout.separator : separator_for(old));
@@ -108,29 +124,43 @@ std::optional<TableForm> form_of_update(const Location& old, const TableLayout& 
     form.separator = ';';
   form.has_decimal_commas = layout.has_commas && form.separator != ',';
   std::multimap<std::int64_t, std::string> notes;
-  if (!take_notes(*contents_of(std::move(*file)), layout, notes, form.remarks)) return std::nullopt;
+  const bool is_vector = layout.rows == 1 && array.shape == Shape{std::int64_t(layout.width)};
+  const bool keeps_remarks = array.shape.at(0) == layout.rows &&
+                             (form.separator == ' ' || form.order.size() * array.columns() == 1);
+  if (!take_notes(*contents_of(std::move(*file)), layout, keeps_remarks, notes, form.remarks))
+    return std::nullopt;
   if (!array.element.field_names.empty() && !layout.header.empty()) {
     const auto added = put_in_order(layout, element_of(array.element), form.order);
     if (!added) return std::nullopt;
     for (auto& [row, line] : notes) {
       const bool is_header = line == layout.header;
       if (added->empty() || line.empty() || (!is_header && !layout.units.contains(line))) continue;
+      const std::size_t mark = layout.separator == ' '
+                                   ? line.find(" # ", line.find_first_not_of(' '))
+                                   : std::string::npos;
+      const std::string remark = line.substr(std::min(mark, line.size()));
+      line.resize(line.size() - remark.size());
       const std::size_t cells = std::min(names_in(line, form.separator).size(), layout.width);
       while (line.ends_with(form.separator) &&
              (form.separator == ' ' || names_in(line, form.separator).size() > cells))
         line.pop_back();
       for (const std::string& name : *added) line += form.separator + (is_header ? name : "(-)");
+      // Only between spaces can a remark end a line.
+      if (!remark.empty()) line += form.separator == ' ' ? remark : "\n" + remark.substr(1);
     }
   } else {
     const std::size_t width = form.order.size() * array.columns();
-    const bool is_vector = layout.rows == 1 && array.shape == Shape{std::int64_t(layout.width)};
     if (layout.rows > 0 &&
         ((width < layout.width && !is_vector) || layout.stated.has_row_names == true))
       return std::nullopt;
     // A line above the rows may be a header, which would no longer fit.
+    const bool has_other_columns = width != layout.width || !form.notes.empty();
+    if (has_other_columns && layout.stated.has_column_numbers == true)
+      throw Malformed(
+          "its header would no longer fit, so :header=numbers would skip a row. Write to another "
+          "file");
     for (auto& [row, line] : notes)
-      if ((width != layout.width || !form.notes.empty()) && !is_blank(line) && !is_comment(line))
-        line.insert(0, "# ");
+      if (has_other_columns && !is_blank(line) && !is_comment(line)) line.insert(0, "# ");
     notes.merge(form.notes);
   }
   form.notes = std::move(notes);

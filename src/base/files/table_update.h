@@ -24,8 +24,12 @@ struct TableForm {
 /// comes first. Nothing if the table has since been replaced by another that none of them fits.
 std::optional<TableLayout> layout_of_old(const Location& old, const Intakes& intakes);
 
+/// Whether one of them took all the columns in the file's order, as an array without names is
+/// written.
+bool was_read_in_order(const Location& old, const Intakes& intakes);
+
 /// The old table's columns in their order, then any new ones, and every line that is no row.
-/// Nothing if the array lacks one of its columns.
+/// Nothing if the array lacks one of its columns. Throws Malformed if the header cannot stay.
 std::optional<TableForm> form_of_update(const Location& old, const TableLayout& layout,
                                         const Declared& array);
 

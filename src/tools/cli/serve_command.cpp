@@ -11,7 +11,9 @@
 #include "base/files/reader.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/run.h"
+#include "front/check/check.h"
 #include "front/tree/walk.h"
+#include "tools/cli/file_checks.h"
 #include "tools/cli/program.h"
 #include "tools/resident/connection.h"
 #include "tools/resident/driver.h"
@@ -67,6 +69,16 @@ void take_given_inputs(const resident::Interface& interface, const std::set<std:
   });
 }
 
+/// As `tessel run` does. An input that the caller gives has no file.
+void require_sound_files(tree::Program program, const std::set<std::string>& given,
+                         const job::Job& job) {
+  std::erase_if(program.main, [&](const tree::Stmt& statement) {
+    const auto* read = std::get_if<tree::Read>(&statement.node);
+    return read && given.contains(program.arrays[read->array].name);
+  });
+  require_replaceable_outputs(program, job);
+}
+
 /// The inputs can be looked at. Of the arguments, only a matrix is expected to come as entries.
 void expect_formats(const tree::Program& program, const std::set<std::string>& given,
                     lower::FileFormats& formats) {
@@ -97,8 +109,10 @@ ExitStatus serve_program(ServeOptions options) {
   take_descriptors();
   std::jthread watch = end_with(caller);
   LoadedProgram program = load(options.program, LoadFor::run);
-  resident::Driver driver = resident::make_driver(program.tree, program.parameters);
-  program.tree = std::move(driver.program);
+  auto settings = program.parameters;
+  if (options.program.trap_nan) settings.emplace(check::kTrapNan, "");
+  resident::Driver driver = resident::make_driver(program.tree, settings);
+  tree::Program as_written = std::exchange(program.tree, std::move(driver.program));
   const std::set<std::string> given = files::argument_names(kWireArguments);
   require_inputs(driver.interface, given);
   take_given_inputs(driver.interface, given, program.tree);
@@ -111,6 +125,7 @@ ExitStatus serve_program(ServeOptions options) {
   job.executable =
       compiler::compile_and_build(program.tree, compiling, compiler::Processors::this_machine);
   fill_in(job, program);
+  require_sound_files(std::move(as_written), given, job);
   request.caller = {caller,
                     {kWireSocket, kWireArguments, kWireResults},
                     [&](std::vector<FileDescriptor> descriptors) {

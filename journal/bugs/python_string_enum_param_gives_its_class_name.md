@@ -1,0 +1,13 @@
+# A parameter from a Python enumeration was its name
+
+**Found by.** A search.
+
+**Showed.** `Method.CG`, a `str` that equals `"cg"`, set the parameter to `Method.CG`.
+
+**Cause.** Values were spelt with `str`, which an `Enum` overrides.
+
+**Fix.** A member stands for its value.
+
+**Cost.** None.
+
+**Test.** `test_a_member_of_an_enumeration_is_its_value` in `tests/python/test_given_values.py`.

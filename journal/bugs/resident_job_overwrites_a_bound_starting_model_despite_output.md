@@ -1,0 +1,13 @@
+# A resident job overwrote a bound starting model in spite of `--output`
+
+**Found by.** A search.
+
+**Showed.** `--bind model=start.npy --output results` replaced `start.npy`.
+
+**Cause.** As for [a stale input](resident_job_reads_a_stale_npy_beside_an_edited_table.md).
+
+**Fix.** The same.
+
+**Cost.** None.
+
+**Test.** `tests/python/test_options_of_resident_jobs.py`.

@@ -1,0 +1,30 @@
+"""A resident job takes its options and finds its files as `tessel run` does."""
+import os
+
+import numpy as np
+import pytest
+from test_given_values import in_own_folder, package  # noqa: F401
+
+
+def test_an_old_array_does_not_hide_an_edited_table(tmp_path):
+    np.save("picks.npy", [1.0])
+    os.utime("picks.npy", (1e9, 1e9))
+    (tmp_path / "picks.csv").write_text("10.5\n")
+    program = "input picks: [0..?] f64\noutput total = sum(picks)"
+    with pytest.raises(package.Mistake, match="is older"):
+        package.Job(program, processes=1)
+    with package.Job(program, {"picks": np.ones(2)}, processes=1) as job:
+        assert job.outputs["total"] == 2
+
+
+def test_a_bound_starting_model_is_not_replaced_in_spite_of_output():
+    np.save("start.npy", [1.0])
+    with pytest.raises(package.Mistake, match="input:model"):
+        package.Job("input model: [0..?] f64\nmodel += 1\noutput model", processes=1, bind="model=start.npy", output="results")
+
+
+def test_a_nan_is_trapped():
+    with package.Job("fn roots(x: [0..4] f64) = sum(sqrt(x))", processes=1, trap_nan=True) as job:
+        assert job.roots(np.ones(4)) == 4
+        with pytest.raises(package.Mistake, match="NaN"):
+            job.roots(-np.ones(4))
