@@ -8,7 +8,9 @@
 namespace tessel::runtime {
 
 Folder::Folder(Worker& worker)
-    : worker_(worker), written_(worker.job.output_directory, worker.job.input_directory) {}
+    : worker_(worker),
+      written_(worker.job.output_directory, worker.job.input_directory),
+      among_inputs_(worker.job.input_directory) {}
 
 files::Found Folder::search(const files::Search& search) {
   if (worker_.member_files) return worker_.member_files->search(search);
@@ -25,8 +27,11 @@ files::Names Folder::written_between(const std::string& pattern, std::int64_t af
 }
 
 const files::WrittenNames& Folder::written() {
-  for (const auto& all = worker_.written.list(); series_seen_ < all.size(); ++series_seen_)
-    written_.add(all[series_seen_].file.path, all[series_seen_].series);
+  for (const auto& all = worker_.written.list(); series_seen_ < all.size(); ++series_seen_) {
+    const job::Output& write = all[series_seen_];
+    written_.add(write.file.path, write.series);
+    if (!write.waits) among_inputs_.add(write.file.path, write.series);
+  }
   return written_;
 }
 
@@ -35,6 +40,18 @@ files::Names Folder::look(const std::string& pattern) {
   const bool is_complete = here.size() == 1 && files::exact_pattern(here[0]) == pattern;
   if (is_complete || worker_.job.submitter.addresses.empty()) return here;
   return files::united(here, worker_.host.lender()->find_matches(pattern, here));
+}
+
+/// The job's files may be published by now, but a later run need not write them all.
+files::Names Folder::without_own(const std::string& pattern, const files::Names& names) {
+  written();
+  files::Names own = among_inputs_.find(pattern), others;
+  std::erase_if(own, [&](const std::string& name) {
+    std::error_code ignored;
+    return is_directory(std::filesystem::path(worker_.job.input_directory) / name, ignored);
+  });
+  std::ranges::set_difference(names, own, std::back_inserter(others));
+  return others;
 }
 
 files::Names Folder::as_first_seen(const std::string& pattern) {
@@ -47,7 +64,8 @@ files::Names Folder::as_first_seen(const std::string& pattern) {
   if (!submitters_) submitters_ = submitter ? submitter->known_listings() : job::Inputs();
   const auto heard = submitters_->extract(name);
   const job::Input listing =
-      heard ? heard.mapped() : files::listing_of(directory, pattern, look(pattern));
+      heard ? heard.mapped()
+            : files::listing_of(directory, pattern, without_own(pattern, look(pattern)));
   if (submitter && !heard) submitter->note_listing(listing);
   worker_.inputs.adopt(listing);
   return files::names_in(listing);

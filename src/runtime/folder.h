@@ -23,11 +23,12 @@ class Folder {
  private:
   const files::WrittenNames& written();
   files::Names look(const std::string& pattern);
+  files::Names without_own(const std::string& pattern, const files::Names& names);
   files::Names as_first_seen(const std::string& pattern);
   files::Found search_afresh(const files::Search& search);
 
   Worker& worker_;
-  files::WrittenNames written_;
+  files::WrittenNames written_, among_inputs_;  // The latter: only by paths from --input.
   std::size_t series_seen_ = 0;
   std::optional<job::Inputs> submitters_;  // Its listings, once it has been asked.
   std::map<std::string, std::vector<files::Names>> versions_;  // In a resident job, by pattern.

@@ -151,7 +151,7 @@ dense::PieceOptions options_for_pieces(Worker& worker) {
 /// For rank 0, of the file that has just been written, if that is wanted. Workers that see the file
 /// share the work. Each opens it only now, after all have closed it.
 std::uint64_t hash_of_written(Worker& worker) {
-  if (!worker.host.takes_snapshots() && worker.job.submitter.addresses.empty()) return 0;
+  if (!worker.written.hashes()) return 0;
   const std::string path = dense::from_rank_0(worker.team, [&] {
     return worker.written.wants_hash() ? worker.written.current_path() : "";
   });

@@ -109,7 +109,7 @@ def test_a_finished_job_is_not_taken_for_one_that_saw_a_new_file(tessel, options
         assert tessel(*command).stdout == "1\n"  # Its own output is nothing new.
     np.save(tessel.directory / "b.npy", [1.0])
     result = tessel(*command, status=None)
-    assert "finished earlier without b.npy" in result.stderr if result.returncode else result.stdout == "3\n"
+    assert "finished earlier without b.npy" in result.stderr if result.returncode else result.stdout == "2\n"
 
 
 def test_a_list_of_lines_never_follows_its_file(machines):  # noqa: F811

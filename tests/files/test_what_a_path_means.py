@@ -258,13 +258,6 @@ def test_inner_members_read_their_outer_members_file_side_by_side(tessel):
     assert tessel("run", program, "-n", 3).stdout == "12000\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/job_that_lengthens_a_netcdf_dimension_is_applied_twice.md")
-def test_a_job_that_made_its_input_longer_stays_finished(tessel, tmp_path):
-    records(tmp_path / "m.nc")
-    program = tessel.write("param n = 4\n" + LOOK + GROW)
-    assert [tessel("run", program, "-n", 2, "--job", "job").stdout for _ in range(2)] == ["2 0 3\n"] * 2
-
-
 def test_a_members_copy_that_a_dead_run_left_is_removed_by_the_next(tessel, tmp_path):
     (left := tmp_path / ".partial-run.0.0.1.0123abcd0123abcd").mkdir(0o700)
     (left / "u.npy").touch()

@@ -54,6 +54,7 @@ bool is_marked_by_its_values(const std::string& placement);
 /// The shape that a NetCDF variable will have once the datasets of those names and shapes are in
 /// its file. Empty unless they make one of its dimensions longer.
 Shape grown_shape(const Location& variable, std::map<std::string, Shape> writes);
+bool would_lengthen_a_dimension(const std::string& file, std::map<std::string, Shape> writes);
 
 /// As the program named it.
 std::string dataset_of(const std::string& placement);

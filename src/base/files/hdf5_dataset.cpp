@@ -298,6 +298,19 @@ Shape shape_after(const Location& location, const std::map<std::string, Shape>& 
   return after == before ? Shape() : after;
 }
 
+bool has_longer_write(const std::string& path, const std::map<std::string, Shape>& writes) {
+  const Hdf5Id file = open_file(path);
+  return std::ranges::any_of(writes, [&](const auto& write) {
+    Sandbox::note_progress();
+    const std::optional<Hdf5Id> old = find_dataset(file, stored_name(file, write.first));
+    if (!old) return false;
+    const Shape before = netcdf_shape(*old);
+    Shape after = before;
+    grow_with(*old, after, *old, write.second);
+    return after != before;
+  });
+}
+
 std::uint64_t hash_sources(const Location& location) {
   const Hdf5Id creation(hdf5().H5Dget_create_plist(open_dataset(location)));
   return hash_text(encoding::encode(source_datasets_of(creation)));

@@ -87,14 +87,22 @@ struct FindGrowth {
   TESSEL_FIELDS(where, writes)
 };
 
+/// Gives the answer of `would_lengthen_a_dimension`.
+struct FindAnyGrowth {
+  std::string file;
+  std::map<std::string, Shape> writes;
+  TESSEL_FIELDS(file, writes)
+};
+
 /// Gives a MatlabVariable.
 struct FindMatlabVariable {
   OpenDataset where;
   TESSEL_FIELDS(where)
 };
 
-using Hdf5Request = std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases,
-                                 PlaceDataset, FindMatlabVariable, MarkAsIfMerged, FindGrowth>;
+using Hdf5Request =
+    std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases, PlaceDataset,
+                 FindMatlabVariable, MarkAsIfMerged, FindGrowth, FindAnyGrowth>;
 
 /// Answers the library's question about a borrowed file. As pread, it stops at the file's end.
 std::string read_borrowed(const std::shared_ptr<Loan>& loan, std::string_view question);

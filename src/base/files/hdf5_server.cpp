@@ -56,6 +56,9 @@ class Server {
     borrow_if_lent(find.where);
     return encoding::encode(shape_after(find.where.location, find.writes));
   }
+  std::string operator()(const FindAnyGrowth& find) {
+    return encoding::encode(has_longer_write(find.file, find.writes));
+  }
 
  private:
   std::optional<Hdf5Dataset> dataset_;

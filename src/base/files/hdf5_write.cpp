@@ -47,6 +47,13 @@ void mark_as_if_merged(const std::string& draft, std::int64_t offset, const Loca
   // The publisher will refuse the dataset, and say why.
 }
 
+bool would_lengthen_a_dimension(const std::string& file, std::map<std::string, Shape> writes) try {
+  return status_if_present(file) &&
+         Hdf5Process().ask_for<bool>(FindAnyGrowth{file, std::move(writes)});
+} catch (const Malformed&) {
+  return false;  // Whoever adds to it will say what is wrong.
+}
+
 Shape grown_shape(const Location& variable, std::map<std::string, Shape> writes) try {
   FindGrowth request{{variable}, std::move(writes)};
   if (variable.loan) request.where.borrowed_bytes = variable.loan->size();

@@ -21,6 +21,8 @@ constexpr std::int64_t kLittleBytes = 1 << 20;
 constexpr auto kLongestWait = 10min;
 constexpr int kWaitsPerMerge = 20;
 
+}  // namespace
+
 std::string name_several(const std::vector<std::string>& names) {
   constexpr std::size_t kMostNamed = 20;
   std::string text;
@@ -29,8 +31,6 @@ std::string name_several(const std::vector<std::string>& names) {
   if (names.size() > kMostNamed) text += fmt::format(" and {} more", names.size() - kMostNamed);
   return text;
 }
-
-}  // namespace
 
 std::string Destinations::folder_of(const std::string& path) {
   return directory_of(target_of(path));
@@ -100,22 +100,26 @@ std::size_t Publisher::logged_entries() {
   return entries_;
 }
 
-std::string Publisher::names_of_published() {
+std::vector<job::Output> Publisher::published_writes() {
   read_log();
-  std::set<std::string> paths;
-  for (const auto& [path, file] : files_) paths.insert(path);
-  if (in_doubt_) paths.insert(in_doubt_->candidate.file.path);
-  return name_several({paths.begin(), paths.end()});
+  std::vector<job::Output> writes;
+  const auto include = [&](const std::string& path, const std::map<std::string, Mark>& marks) {
+    for (const auto& [dataset, mark] : marks)
+      writes.push_back({.file = {path},
+                        .dataset = dataset,
+                        .hash = mark.hash,
+                        .iteration = mark.iteration,
+                        .number = mark.number});
+  };
+  for (const auto& [path, file] : files_) include(path, file.published);
+  if (in_doubt_) include(in_doubt_->candidate.file.path, in_doubt_->marks);
+  return writes;
 }
 
 std::int64_t Publisher::beyond_published() {
-  read_log();
   std::int64_t beyond = 0;
-  const auto include = [&](const std::map<std::string, Mark>& marks) {
-    for (const auto& [dataset, mark] : marks) beyond = std::max(beyond, mark.iteration + 1);
-  };
-  for (const auto& [path, file] : files_) include(file.published);
-  if (in_doubt_) include(in_doubt_->marks);
+  for (const job::Output& write : published_writes())
+    beyond = std::max(beyond, write.iteration + 1);
   return beyond;
 }
 

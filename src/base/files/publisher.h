@@ -30,6 +30,9 @@
 
 namespace tessel::files {
 
+/// For a message: the first twenty, and how many more there are.
+std::string name_several(const std::vector<std::string>& names);
+
 /// One step in making a candidate. Only an HDF5 file takes several.
 struct Placing {
   const job::Output* write = nullptr;
@@ -157,7 +160,8 @@ class Publisher {
   void give_up_from(std::int64_t number);
 
   std::size_t logged_entries();
-  std::string names_of_published();
+  /// As far as the log tells of them. The last may not have been renamed yet.
+  std::vector<job::Output> published_writes();
   /// The first iteration that ends after all the writes that have been published.
   std::int64_t beyond_published();
   /// How often it has seen that somebody else had changed the file, with a look at it now.

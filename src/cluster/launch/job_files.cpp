@@ -10,8 +10,10 @@
 #include "base/files/hdf5.h"
 #include "base/files/listing.h"
 #include "base/files/paths.h"
+#include "base/files/write_table.h"
 #include "base/sealed.h"
 #include "cluster/launch/child.h"
+#include "cluster/launch/publishing.h"
 #include "cluster/node/moves.h"
 #include "runtime/loaded_kernels.h"
 
@@ -19,7 +21,8 @@ namespace tessel::launch {
 
 namespace {
 
-constexpr char kEarlierOutputs[] = "outputs.earlier", kDoubtedInputs[] = "inputs.doubted";
+constexpr char kEarlierOutputs[] = "outputs.earlier", kDoubtedInputs[] = "inputs.doubted",
+               kLengthenedInputs[] = "inputs.lengthened";
 
 /// The lines of a job that has failed, and the names of the inputs that it read after them.
 constexpr char kLastInputs[] = "inputs.last";
@@ -28,14 +31,15 @@ using LastInputs = std::pair<std::int64_t, std::set<std::string>>;
 files::Names outputs_of_all_runs(const Ledger& ledger, const job::Summary& summary) {
   const auto earlier =
       encoding::decode<files::Names>(ledger.folder()->read(kEarlierOutputs).value_or(""));
-  files::Names latest = summary.outputs;
-  std::ranges::sort(latest);
-  return files::united(earlier.value_or(files::Names()), latest);
+  const files::Relocation moved = node::relocation_in(*ledger.folder());
+  std::set<std::string> all(summary.outputs.begin(), summary.outputs.end());
+  for (const std::string& path : earlier.value_or(files::Names())) all.insert(moved(path));
+  return {all.begin(), all.end()};
 }
 
-job::Inputs doubted_inputs(const OwnFolder& folder) {
+job::Inputs inputs_in(const OwnFolder& folder, const char* name) {
   return node::relocation_in(folder)(
-      decode_sealed<job::Inputs>(folder.read(kDoubtedInputs).value_or("")).value_or(job::Inputs()));
+      decode_sealed<job::Inputs>(folder.read(name).value_or("")).value_or(job::Inputs()));
 }
 
 using Libraries = std::map<std::string, std::string>;  // Their paths, by `Input::called`.
@@ -79,6 +83,16 @@ std::map<std::string, std::string> changes_of(const job::Inputs& inputs, const R
 
 }  // namespace
 
+job::Summary written_so_far(const Ledger& ledger) {
+  if (std::optional<job::Summary> summary = ledger.summary(); summary && ledger.finished_as())
+    return std::move(*summary);
+  job::Summary written{.contents = job::last_writes(published_writes(ledger.folder()))};
+  for (const job::Output& write : written.contents)
+    if (written.outputs.empty() || written.outputs.back() != write.file.path)
+      written.outputs.push_back(write.file.path);
+  return written;
+}
+
 void remember_outputs(const Ledger& ledger, const job::Summary& summary) {
   ledger.folder()->replace(kEarlierOutputs, encoding::encode(outputs_of_all_runs(ledger, summary)));
 }
@@ -112,6 +126,44 @@ job::Inputs replaced_inputs(const Ledger& ledger, const job::Summary& summary) {
   return inputs;
 }
 
+job::Inputs lengthened_inputs(const Ledger& ledger) {
+  return inputs_in(*ledger.folder(), kLengthenedInputs);
+}
+
+void note_lengthened_inputs(const Ledger& ledger, const std::vector<job::Output>& writes) {
+  std::map<std::string, std::map<std::string, files::Shape>> shapes;  // By file and dataset.
+  for (const job::Output& write : job::last_writes(writes))
+    if (write.waits && !write.dataset.empty())
+      shapes[files::entry_of(write.file.path)][write.dataset] =
+          files::shape_of_dataset(write.placement);
+  std::erase_if(shapes, [](const auto& file) {
+    return !files::would_lengthen_a_dimension(file.first, file.second);
+  });
+  if (shapes.empty()) return;
+  job::Inputs lengthened =
+      lengthened_inputs(ledger);  // An earlier command may have published some.
+  for (auto [name, input] : ledger.inputs().read()) {
+    if (input.kind != job::Input::Kind::dataset) continue;
+    const auto file = shapes.find(files::entry_of(input.path));
+    if (file == shapes.end() || file->second.contains(files::full_name(input.chosen))) continue;
+    files::Location padded{input.path, input.chosen};
+    padded.grown = files::grown_shape(padded, file->second);
+    if (padded.grown.empty() || unchanged_among({{name, input}}).empty()) continue;
+    input.hash = files::hash_hdf5_values(padded, {});
+    lengthened[name] = input;
+  }
+  ledger.folder()->replace(kLengthenedInputs, encode_sealed(lengthened));
+}
+
+job::Inputs unchanged_among(job::Inputs inputs) {
+  std::erase_if(inputs, [](const auto& one) {
+    const job::Input& input = one.second;
+    return files::stamp_of(input.path).value == 0 ||
+           files::hash_share(input, input.path, files::Acquaintance::itself) != input.hash;
+  });
+  return inputs;
+}
+
 job::Inputs changed_among(const job::Inputs& inputs, const Request& request) {
   job::Inputs changed;
   for (const auto& [name, what] : changes_of(inputs, request, {})) changed[name] = inputs.at(name);
@@ -123,8 +175,10 @@ void require_unchanged_inputs(const Request& request, bool has_results) {
   job::Inputs inputs = ledger.inputs().read();
   if (inputs.empty()) return;
   const job::Summary summary = ledger.summary().value_or(job::Summary{});
-  if (has_results)
+  if (has_results) {
     for (const auto& [name, input] : replaced_inputs(ledger, summary)) inputs.erase(name);
+    for (const auto& [name, input] : unchanged_among(lengthened_inputs(ledger))) inputs.erase(name);
+  }
   if (const auto changes = changes_of(inputs, request, outputs_of_all_runs(ledger, summary));
       !changes.empty())
     throw Refusal(changes.begin()->second +
@@ -139,7 +193,7 @@ void doubt_inputs(const Ledger& ledger) {
       last && last->first == lines)
     for (const std::string& name : last->second) firm.erase(name);
   if (firm.size() == inputs.size()) return;
-  inputs.merge(doubted_inputs(*ledger.folder()));
+  inputs.merge(inputs_in(*ledger.folder(), kDoubtedInputs));
   ledger.folder()->replace(kDoubtedInputs, encode_sealed(inputs));
   ledger.inputs().clear();
   for (const auto& [name, input] : firm) ledger.inputs().add(input);
@@ -147,13 +201,14 @@ void doubt_inputs(const Ledger& ledger) {
 }
 
 job::Inputs outdated_inputs(const Request& request) {
-  job::Inputs doubted = doubted_inputs(*request.job_folder);
+  job::Inputs doubted = inputs_in(*request.job_folder, kDoubtedInputs);
   if (doubted.empty()) return {};
   for (const auto& [name, input] : Ledger(request.job_folder).inputs().read()) doubted.erase(name);
   return changed_among(doubted, request);
 }
 
-void require_no_new_matches(const Ledger& ledger, const job::Summary& summary) {
+job::Inputs matches_added(const Ledger& ledger, const job::Summary& summary) {
+  job::Inputs added;
   std::optional<files::WrittenNames> outputs;
   for (const auto& [name, input] : ledger.inputs().read()) {
     if (input.kind != job::Input::Kind::listing) continue;
@@ -161,7 +216,19 @@ void require_no_new_matches(const Ledger& ledger, const job::Summary& summary) {
       outputs.emplace(input.path);
       for (const std::string& path : outputs_of_all_runs(ledger, summary)) outputs->add(path, 1);
     }
-    const files::Names seen = files::united(files::names_in(input), outputs->find(input.dataset));
+    files::Names own;
+    std::ranges::set_difference(outputs->find(input.dataset), files::names_in(input),
+                                std::back_inserter(own));
+    if (!own.empty()) added[name] = files::listing_of(input.path, input.dataset, own);
+  }
+  return added;
+}
+
+void require_no_new_matches(const Ledger& ledger, const job::Summary& summary) {
+  job::Inputs added = matches_added(ledger, summary);
+  for (const auto& [name, input] : ledger.inputs().read()) {
+    if (input.kind != job::Input::Kind::listing) continue;
+    const files::Names seen = files::united(files::names_in(input), files::names_in(added[name]));
     for (const std::string& match : files::find_matches(input.path, input.dataset))
       if (!std::ranges::binary_search(seen, match))
         throw Refusal(fmt::format(
@@ -169,11 +236,6 @@ void require_no_new_matches(const Ledger& ledger, const job::Summary& summary) {
             "are left as they are. To take that file in, start afresh with another --job",
             match, input.path));
   }
-}
-
-bool has_all_its_matches(const job::Input& listing) {
-  const files::Names now = files::find_matches(listing.path, listing.dataset);
-  return files::united(files::names_in(listing), now).size() == now.size();
 }
 
 std::optional<job::Input> missing_input(const Ledger& ledger) {

@@ -15,8 +15,15 @@ namespace tessel::launch {
 void require_unchanged_inputs(const Request& request, bool has_results);
 /// Those of `inputs` that are now different on this machine.
 job::Inputs changed_among(const job::Inputs& inputs, const Request& request);
+/// Those that are there, and the same. None may be a library.
+job::Inputs unchanged_among(job::Inputs inputs);
 /// Those that a finished job has read and then replaced.
 job::Inputs replaced_inputs(const Ledger& ledger, const job::Summary& summary);
+/// The NetCDF variables that it has read and then padded, by writing a longer one along their
+/// dimension. Each has the hash that it was left with.
+job::Inputs lengthened_inputs(const Ledger& ledger);
+/// Comes before those writes are published.
+void note_lengthened_inputs(const Ledger& ledger, const std::vector<job::Output>& writes);
 /// For a job that has failed, whose user may mend a bad input. From now on the inputs that no line
 /// has followed count only if a checkpoint lists them.
 void doubt_inputs(const Ledger& ledger);
@@ -25,9 +32,11 @@ job::Inputs outdated_inputs(const Request& request);
 
 /// Throws a Refusal if a finished job's `glob` or `exists` would now find another input.
 void require_no_new_matches(const Ledger& ledger, const job::Summary& summary);
-/// Whether all that a `glob` or `exists` found is still there.
-bool has_all_its_matches(const job::Input& listing);
+/// A list for each of the job's patterns, of the matches that only its own writes have added.
+job::Inputs matches_added(const Ledger& ledger, const job::Summary& summary);
 
+/// A finished job's summary. For any other job it has only the writes that are published.
+job::Summary written_so_far(const Ledger& ledger);
 /// Comes before a finished job runs again. It may then write other files, but these stay its own.
 void remember_outputs(const Ledger& ledger, const job::Summary& summary);
 

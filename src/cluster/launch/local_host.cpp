@@ -52,6 +52,10 @@ void LocalHost::profiled(const job::Summary& so_far) {
   node::tell(channel_, says::Profiled{so_far});
 }
 
+job::Inputs LocalHost::known_inputs() {
+  return points_ ? points_->inputs() : Ledger::find(directory_).inputs().read();
+}
+
 void LocalHost::read_input(const job::Input& input) try {
   if (points_) node::tell(channel_, says::Read{{input}});
   Ledger::find(directory_).inputs().add(input);

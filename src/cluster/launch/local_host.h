@@ -33,7 +33,7 @@ class LocalHost final : public job::Host {
   job::Caller* caller() override { return caller_; }
   void profiled(const job::Summary& so_far) override;
   bool lists_inputs() const override { return !directory_.empty() && !caller_; }
-  job::Inputs known_inputs() override { return points_ ? points_->inputs() : job::Inputs(); }
+  job::Inputs known_inputs() override;
   void read_input(const job::Input& input) override;
   void lacks(const std::string& path) override;
   std::string find_published(const job::Output& write, bool rests_on_it) override;

@@ -14,6 +14,7 @@
 #include "cluster/launch/appended_file.h"
 #include "cluster/launch/attic.h"
 #include "cluster/launch/frontier.h"
+#include "cluster/launch/job_files.h"
 #include "cluster/launch/kept_writes.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/moves.h"
@@ -98,10 +99,10 @@ void keep_counts(const Request& request, files::Publisher& publisher) {
                         request.job.output_directory);
 }
 
-std::string names_of_published(const node::JobFolder& folder) {
+std::vector<job::Output> published_writes(const node::JobFolder& folder) {
   files::UserFiles files([](const std::string&) {});
   PublishedLog log(folder);
-  return files::Publisher(files, log).names_of_published();
+  return files::Publisher(files, log).published_writes();
 }
 
 bool has_hidden_files(const node::JobFolder& folder, const std::string& directory) {
@@ -116,6 +117,7 @@ bool has_hidden_files(const node::JobFolder& folder, const std::string& director
 void finish_publishing(const Request& request, files::Publisher& publisher,
                        const std::vector<job::Output>& writes, const Tell& tell) {
   const auto publish = [&](const std::string& /*list*/) {
+    if (request.job_folder) note_lengthened_inputs(Ledger(request.job_folder), writes);
     publisher.finish(writes);
     if (const std::string word = publisher.word_of_departed(writes); !word.empty()) tell(word);
   };

@@ -112,8 +112,7 @@ Outcome unpublished(const std::runtime_error& error, bool can_resume);
 std::string name_of_job(const Request& request);
 /// For a job that can resume.
 void keep_counts(const Request& request, files::Publisher& publisher);
-/// For a message. Empty if there are none.
-std::string names_of_published(const node::JobFolder& folder);
+std::vector<job::Output> published_writes(const node::JobFolder& folder);
 /// Whether that directory has a count or a stage of the job's.
 bool has_hidden_files(const node::JobFolder& folder, const std::string& directory);
 

@@ -9,6 +9,7 @@
 #include "cluster/launch/job_files.h"
 #include "cluster/launch/kept_writes.h"
 #include "cluster/launch/log_file.h"
+#include "cluster/launch/own_results.h"
 #include "cluster/launch/renaming.h"
 #include "cluster/launch/restart/points.h"
 #include "cluster/node/job_directory.h"
@@ -97,7 +98,8 @@ void Records::require_inputs(Course course) {
     // With other inputs it would have counted as another job.
     if (course == Course::resume && RestartPoints::is_one_in(*ledger_.folder()))
       require_use_of_point();
-    if (course != Course::resume && course != Course::show_log) require_first_inputs(request_);
+    if (course != Course::resume && course != Course::show_log)
+      OwnResults(request_, describe(request_)).require_first_inputs();
     return;
   }
   if (course == Course::resume) {
@@ -155,27 +157,11 @@ void consent_to_recompute(Request& request) {
 }
 
 void name_leftovers(const Request& request) {
-  if (const std::string names = names_of_published(request.job_folder); !names.empty())
-    Display(request).say(fmt::format(
-        "an unfinished run wrote to {}. What this one does not write again stays", names));
-}
-
-void require_first_inputs(const Request& request, const files::Relocation& as_asked) {
-  const Ledger ledger(request.job_folder);
-  job::Inputs inputs = replaced_inputs(ledger, ledger.summary().value_or(job::Summary{}));
-  // A file in another place is its result only if that has been moved or copied there.
-  std::erase_if(inputs, [&](const auto& one) {
-    const std::string& path = one.second.path;
-    return as_asked(path) != path && status_if_present(path) &&
-           files::hash_of(path) != files::hash_of(as_asked(path));
-  });
-  const job::Inputs replaced = changed_among(as_asked(inputs), request);
-  if (replaced.empty()) return;
-  throw Refusal(
-      fmt::format("the job finished earlier, and replaced {}. It would have to run from the start, "
-                  "and that file is no longer what it began with. "
-                  "Put the first one back, or remove {} to run it on the file as it is now",
-                  replaced.begin()->second.description(), ledger.directory().string()));
+  const std::vector<std::string> paths = written_so_far(Ledger(request.job_folder)).outputs;
+  if (paths.empty()) return;
+  Display(request).say(
+      fmt::format("an unfinished run wrote to {}. What this one does not write again stays",
+                  files::name_several(paths)));
 }
 
 }  // namespace tessel::launch

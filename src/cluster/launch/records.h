@@ -61,8 +61,4 @@ void consent_to_recompute(Request& request);
 /// Of an unfinished run on one machine. The next may not write the same files.
 void name_leftovers(const Request& request);
 
-/// Throws a Refusal if a run from the start would apply a finished job to its own result.
-/// `as_asked` leads from that job's paths to the request's.
-void require_first_inputs(const Request& request, const files::Relocation& as_asked = {});
-
 }  // namespace tessel::launch

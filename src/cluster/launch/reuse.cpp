@@ -7,6 +7,7 @@
 #include "cluster/launch/display.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/job_files.h"
+#include "cluster/launch/own_results.h"
 #include "cluster/launch/records.h"
 #include "cluster/launch/renaming.h"
 #include "cluster/launch/restart/points.h"
@@ -18,9 +19,8 @@ namespace {
 
 bool has_same_inputs(const Request& request) try {
   const Ledger ledger(request.job_folder);
-  const std::optional<job::Summary> summary = ledger.summary();
-  require_unchanged_inputs(request, /*has_results=*/summary.has_value());
-  require_no_new_matches(ledger, summary.value_or(job::Summary{}));
+  require_unchanged_inputs(request, /*has_results=*/ledger.summary().has_value());
+  require_no_new_matches(ledger, written_so_far(ledger));
   return true;
 } catch (const Refusal&) {
   return false;
@@ -35,6 +35,20 @@ void keep_tunables(Request& request, const Json& earlier) {
   if (kept.empty()) return;
   for (const auto& [name, value] : kept) request.job.parameters[name] = value;
   Display(request).say("running from the start, and keeping " + life::describe_values(kept));
+}
+
+/// For a directory whose list of inputs has been cleared.
+void begin_with(const job::Inputs& listings, const OwnResults& results, const Request& request) {
+  const Ledger ledger(request.job_folder);
+  for (const auto& [name, listing] : listings)
+    if (!ledger.inputs().add(listing))
+      throw WorldError("cannot write the list of inputs in " + ledger.folder()->path());
+  const std::vector paths(results.passed_over().begin(), results.passed_over().end());
+  if (paths.empty()) return;
+  ledger.inputs().sync();
+  remember_outputs(ledger, {.outputs = paths});
+  Display(request).say("`glob` and `exists` pass over what an earlier run of this job wrote: " +
+                       files::name_several(paths));
 }
 
 /// For an unfinished job that has no restart point.
@@ -94,17 +108,15 @@ bool goes_on_here(Request& request, const Json& earlier) {
 
 void prepare_run_here(const Request& request) {
   const Ledger ledger(request.job_folder);
+  const bool has_point = RestartPoints::is_one_in(*ledger.folder());
+  OwnResults results(request, describe(request));
+  const job::Inputs listings = has_point ? job::Inputs() : results.hand_on([] { return true; });
   if (const life::JobState facts = ledger.book().state(); facts.finish)
     ledger.reopen(facts.run, facts.turn + 1);
-  else if (!RestartPoints::is_one_in(*ledger.folder()))
+  else if (!has_point)
     publish_from_the_start(request);
-  // From the start again, `glob` and `exists` must not find the job's own files too early.
-  const job::Inputs inputs =
-      RestartPoints::is_one_in(*ledger.folder()) ? job::Inputs() : ledger.inputs().read();
   ledger.inputs().clear();
-  for (const auto& [name, input] : inputs)
-    if (input.kind == job::Input::Kind::listing && has_all_its_matches(input))
-      ledger.inputs().add(input);
+  begin_with(listings, results, request);
   ledger.clear_log();
 }
 
@@ -114,14 +126,19 @@ void begin_another_job(Request& request, const std::optional<Json>& earlier, boo
   const bool is_same_build = earlier && earlier->value("version", "") == version();
   settle(request);
   if (!earlier && !has_used_keys(ledger) && ledger.book().state().run == 0) return;
-  if (earlier && is_same_computation(request, *earlier)) {
-    if (has_finished)
-      require_first_inputs(request, files::Relocation(std::array{places_in(*earlier),
-                                                                 places_in(describe(request))}));
-    keep_tunables(request, *earlier);
-  }
+  std::optional<OwnResults> results;
+  if (earlier) results.emplace(request, *earlier).require_first_inputs();
+  const bool is_alike = earlier && is_same_computation(request, *earlier);
+  if (is_alike) keep_tunables(request, *earlier);
   if (earlier && is_same_build && !has_used_keys(ledger))
     node::note_places(*ledger.folder(), places_in(*earlier), places_after_move(request, *earlier));
+  const auto is_repetition = [&] {
+    if (!is_alike) return false;
+    const files::Places places = places_after_move(request, *earlier);
+    return places.input == request.job.input_directory && places.bindings == request.job.bindings &&
+           has_same_inputs(request);
+  };
+  const job::Inputs listings = results ? results->hand_on(is_repetition) : job::Inputs();
   if (is_same_build && !has_finished && !has_used_keys(ledger)) name_leftovers(request);
   // Without job.json it may be what is left of a copy, and list the places of its original.
   if (!earlier) node::OutputPlaces(ledger.folder()).clear();
@@ -141,6 +158,7 @@ void begin_another_job(Request& request, const std::optional<Json>& earlier, boo
   const bool may_be_copied = is_same_build && request.machines.launcher == Launcher::user;
   if (!are_waiting && may_be_copied) forget_earlier_run(request);
   if (!is_same_build || (!are_waiting && !may_be_copied)) forget_keys(request);
+  if (results) begin_with(listings, *results, request);
 }
 
 }  // namespace tessel::launch

@@ -93,9 +93,10 @@ void WrittenFiles::index(std::size_t place) {
   changed_pages_.insert(place / kPageWrites);
 }
 
-/// A job that never saves may still be attached to from a machine that has other files.
+/// A job that never saves may still be attached to from a machine that has other files, or be run
+/// again on its own results.
 bool WrittenFiles::hashes() const {
-  return host_.takes_snapshots() || !job_.submitter.addresses.empty();
+  return host_.takes_snapshots() || host_.lists_inputs() || !job_.submitter.addresses.empty();
 }
 
 bool WrittenFiles::is_lent(const std::string& path) const {

@@ -97,6 +97,8 @@ class WrittenFiles {
   void end_write(bool is_in_pieces, bool shares_pieces, std::uint64_t hash);
   /// In its place, if the submitter has the file already, and this machine only its outline.
   void end_streamed_write(std::uint64_t hash);
+  /// Whether writes get a hash at all. It is the same on every worker.
+  bool hashes() const;
 
   /// Fills in what concerns the outputs.
   void summarise(job::Summary& summary) const;
@@ -109,7 +111,6 @@ class WrittenFiles {
     std::string base;  // As in job::Output.
   };
 
-  bool hashes() const;
   bool is_lent(const std::string& path) const;
   void identify(const std::string& path);
   void identify_if_lent(const std::string& path);

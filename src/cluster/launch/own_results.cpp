@@ -1,0 +1,165 @@
+#include "cluster/launch/own_results.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/files/fingerprint.h"
+#include "base/files/listing.h"
+#include "base/files/paths.h"
+#include "base/sealed.h"
+#include "cluster/launch/identity.h"
+#include "cluster/launch/job_files.h"
+#include "cluster/node/moves.h"
+
+namespace tessel::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using Run = OwnResults::Run;
+
+constexpr const char* kRecord = "job.results";
+
+/// With its paths as the directory's other records are read.
+std::string terms_of(const Json& description, const files::Relocation& moved) {
+  Json terms{{"job", description.value("job", "")}};
+  for (const char* key : {"program_hash", "parameters", "bindings"})
+    terms[key] = description.at(key);
+  for (const char* key : {"input", "output"})
+    terms[key] = moved(description.at(key).get<std::string>());
+  for (Json& path : terms["bindings"]) path = moved(path.get<std::string>());
+  return to_line(terms);
+}
+
+Run last_run(const Ledger& ledger, const Json& description) {
+  const job::Summary written = written_so_far(ledger);
+  return {.terms = terms_of(description, node::relocation_in(*ledger.folder())),
+          .replaced = ledger.finished_as() ? replaced_inputs(ledger, written) : job::Inputs(),
+          .lengthened = lengthened_inputs(ledger),
+          .made = matches_added(ledger, written),
+          .writes = job::last_writes(written.contents)};
+}
+
+bool is_empty(const Run& run) {
+  return run.replaced.empty() && run.lengthened.empty() && run.made.empty();
+}
+
+}  // namespace
+
+/// Of one run's files with those that the request would read.
+class OwnResults::Comparison {
+ public:
+  Comparison(const Run& run, bool is_last, const Request& request)
+      : run_(&run),
+        is_last_(is_last),
+        job_directory_(request.job_directory),
+        terms_(Json::parse(run.terms)),
+        as_asked_(std::array{places_in(terms_), files::Places::of(request.job)}) {
+    for (const job::Output& write : run.writes)
+      writes_[files::entry_of(write.file.path)].push_back(&write);
+  }
+
+  job::Inputs replaced() const {
+    job::Inputs inputs = run_->replaced;
+    std::erase_if(inputs, [&](const auto& one) {
+      return !is_result(one.second.path, as_asked_(one.second.path));
+    });
+    return as_asked_(inputs);
+  }
+
+  job::Inputs lengthened() const { return as_asked_(run_->lengthened); }
+
+  /// Adds their names, by pattern.
+  void find_made(const fs::path& directory,
+                 std::map<std::string, std::set<std::string>>& found) const {
+    for (const auto& [key, listing] : run_->made)
+      for (const std::string& name : files::names_in(listing))
+        if (is_result(fs::path(listing.path) / name, directory / name))
+          found[listing.dataset].insert(name);
+  }
+
+ private:
+  /// Whether the file `now` is the one that the run left as `then`. Its place may say so, or its
+  /// values. Either will do for the last run. Once another job has followed, it takes both.
+  bool is_result(const std::string& then, const std::string& now) const {
+    const bool is_in_place = files::entry_of(now) == files::entry_of(then) ||
+                             now == moved_along(job_directory_, terms_, then);
+    return is_last_ ? is_in_place || has_values(then, now) : is_in_place && has_values(then, now);
+  }
+
+  bool has_values(const std::string& then, const std::string& now) const {
+    const auto writes = writes_.find(files::entry_of(then));
+    const auto is_held = [&](const job::Output* write) {
+      return write->hash != 0 && files::hash_now(*write, now) == write->hash;
+    };
+    return writes != writes_.end() && std::ranges::all_of(writes->second, is_held);
+  }
+
+  const Run* run_;
+  bool is_last_;
+  fs::path job_directory_;
+  Json terms_;
+  files::Relocation as_asked_;
+  std::map<std::string, std::vector<const job::Output*>> writes_;  // By `files::entry_of`.
+};
+
+OwnResults::OwnResults(const Request& request, const Json& earlier)
+    : request_(&request),
+      runs_(decode_sealed<std::vector<Run>>(request.job_folder->read(kRecord).value_or(""))
+                .value_or(std::vector<Run>())) {
+  Run last = last_run(Ledger(request.job_folder), earlier);
+  if (!is_empty(last))
+    std::erase_if(runs_, [&](const Run& run) { return run.terms == last.terms; });
+  runs_.push_back(std::move(last));
+}
+
+std::vector<OwnResults::Comparison> OwnResults::runs_like_the_request() const {
+  std::vector<Comparison> alike;
+  for (const Run& run : runs_)
+    if (!is_empty(run) && is_same_computation(*request_, Json::parse(run.terms)))
+      alike.emplace_back(run, &run == &runs_.back(), *request_);
+  return alike;
+}
+
+void OwnResults::require_first_inputs() const {
+  for (const Comparison& run : runs_like_the_request()) {
+    job::Inputs results = changed_among(run.replaced(), *request_);
+    results.merge(unchanged_among(run.lengthened()));
+    if (results.empty()) continue;
+    throw Refusal(
+        fmt::format("the job finished earlier, and replaced {}. It would have to run from the "
+                    "start, and that file is no longer what it began with. "
+                    "Put the first one back, or remove {} to run it on the file as it is now",
+                    results.begin()->second.description(), request_->job_folder->path()));
+  }
+}
+
+job::Inputs OwnResults::hand_on(const std::function<bool()>& has_same_inputs) {
+  const auto is_named = [](const auto& one) { return !files::has_wildcards(one.second.dataset); };
+  const bool is_repetition = std::ranges::any_of(runs_.back().made, is_named) && has_same_inputs();
+  for (Run& run : runs_)
+    if (!is_repetition || &run != &runs_.back()) std::erase_if(run.made, is_named);
+
+  const fs::path directory = request_->job.input_directory;
+  std::map<std::string, std::set<std::string>> made;
+  for (const Comparison& run : runs_like_the_request()) run.find_made(directory, made);
+  job::Inputs listings;
+  for (const auto& [pattern, own] : made) {
+    files::Names others;
+    for (const std::string& name : files::find_matches(directory, pattern)) {
+      if (own.contains(name))
+        passed_over_.insert(directory / name);
+      else
+        others.push_back(name);
+    }
+    const job::Input listing = files::listing_of(directory, pattern, others);
+    listings.emplace(listing.name(), listing);
+  }
+
+  std::erase_if(runs_, is_empty);
+  const OwnFolder& folder = *request_->job_folder;
+  if (!runs_.empty() || folder.has(kRecord)) folder.replace(kRecord, encode_sealed(runs_));
+  return listings;
+}
+
+}  // namespace tessel::launch
