@@ -69,7 +69,12 @@ Turn::Turn(const std::string& target) : path_(turn_path(target)) {
   constexpr std::int64_t kLeastBytesPerSecond = 10 << 20;
   std::optional<struct stat> old;
   Clock::time_point since;
-  for (std::uint64_t holder = 0;; std::this_thread::sleep_for(10ms)) {
+  // Each look is a dozen requests to a file server, which the holder needs for its own work.
+  const auto pause = [began = Clock::now()] {
+    std::this_thread::sleep_for(
+        std::clamp<Clock::duration>((Clock::now() - began) / 2, 10ms, 250ms));
+  };
+  for (std::uint64_t holder = 0;; pause()) {
     const std::optional<struct stat> held = fresh_status(path_);
     if (held && (!S_ISREG(held->st_mode) || !could_replace(*held, target))) return;
     old = fresh_status(target);
@@ -194,16 +199,19 @@ std::string aside_name(const std::filesystem::path& target, std::optional<std::u
 void remove_cleared_asides(const std::string& directory) try {
   // An NFS client may open the old file by its old name for a minute, and keep a write for half.
   constexpr std::int64_t kSeconds = 300;
+  const std::optional<struct stat> folder = fresh_status(directory + "/.");
+  const auto is_old = [&](const std::optional<struct stat>& file) {
+    return file && folder && folder->st_mtime - file->st_ctime > kSeconds;
+  };
   for (const std::filesystem::path& path : paths_in(directory)) {
     const std::string name = path.filename();
     const std::size_t mark = name.rfind(kReplaced);
-    if (mark == std::string::npos) continue;
+    if (mark == std::string::npos || !is_old(status_if_present(path))) continue;
     const std::string target =
         path.parent_path() / (name.substr(0, mark) + path.extension().string());
-    const std::optional<struct stat> kept = fresh_status(path),
-                                     folder = fresh_status(directory + "/.");
-    if (kept && folder && name == aside_name(target, lasting_stamp(*kept)) &&
-        folder->st_mtime - kept->st_ctime > kSeconds && fresh_status(target))
+    const std::optional<struct stat> kept = fresh_status(path);
+    if (kept && is_old(kept) && name == aside_name(target, lasting_stamp(*kept)) &&
+        fresh_status(target))
       unlink(path.c_str());
   }
 } catch (const std::runtime_error&) {
