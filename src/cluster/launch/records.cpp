@@ -100,6 +100,7 @@ void Records::require_inputs(Course course) {
       require_use_of_point();
     if (course != Course::resume && course != Course::show_log)
       OwnResults(request_, describe(request_)).require_first_inputs();
+    if (course == Course::from_the_start) request_.require_sound_files();
     return;
   }
   if (course == Course::resume) {

@@ -126,6 +126,7 @@ void begin_another_job(Request& request, const std::optional<Json>& earlier, boo
   const bool is_same_build = earlier && earlier->value("version", "") == version();
   settle(request);
   if (!earlier && !has_used_keys(ledger) && ledger.book().state().run == 0) return;
+  request.require_sound_files();
   std::optional<OwnResults> results;
   if (earlier) results.emplace(request, *earlier).require_first_inputs();
   const bool is_alike = earlier && is_same_computation(request, *earlier);

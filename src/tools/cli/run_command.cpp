@@ -152,10 +152,12 @@ ExitStatus run_program(RunOptions options) {
   complete_request(options, program);
   require_writable_outputs(program.tree, options.request.job.output_directory, program.bindings);
   const job::Job& job = options.request.job;
-  // A job that has begun may be past those writes.
-  const std::filesystem::path& directory = options.request.job_directory;
-  if (directory.empty() || !launch::Ledger::is_in(directory))
+  options.request.require_sound_files = [&program, job] {
     require_replaceable_outputs(program.tree, job);
+  };
+  // A job that has begun may be past those writes, so it is checked only if it starts over.
+  const std::filesystem::path& directory = options.request.job_directory;
+  if (directory.empty() || !launch::Ledger::is_in(directory)) options.request.require_sound_files();
   if (!options.interpret) return conclude(compile_and_run(options, program), job);
   return watching_externs(program.tree, [&] {
     return conclude(interpret_program(options.request, program.tree), job);
