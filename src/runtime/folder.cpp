@@ -7,10 +7,11 @@
 
 namespace tessel::runtime {
 
-Folder::Folder(Worker& worker)
-    : worker_(worker),
-      written_(worker.job.output_directory, worker.job.input_directory),
-      among_inputs_(worker.job.input_directory) {}
+files::WrittenNames no_names_yet(const Worker& worker, const std::string& directory) {
+  return files::WrittenNames(
+      directory, worker.job.input_directory,
+      worker.job.submitter.addresses.empty() ? nullptr : worker.host.lender());
+}
 
 files::Found Folder::search(const files::Search& search) {
   if (worker_.member_files) return worker_.member_files->search(search);
@@ -27,12 +28,15 @@ files::Names Folder::written_between(const std::string& pattern, std::int64_t af
 }
 
 const files::WrittenNames& Folder::written() {
+  if (!names_)
+    names_ = {no_names_yet(worker_, worker_.job.output_directory),
+              no_names_yet(worker_, worker_.job.input_directory)};
   for (const auto& all = worker_.written.list(); series_seen_ < all.size(); ++series_seen_) {
     const job::Output& write = all[series_seen_];
-    written_.add(write.file.path, write.series);
-    if (!write.waits) among_inputs_.add(write.file.path, write.series);
+    names_->all.add(write.file.path, write.series);
+    if (!write.waits) names_->among_inputs.add(write.file.path, write.series);
   }
-  return written_;
+  return names_->all;
 }
 
 files::Names Folder::look(const std::string& pattern) {
@@ -45,7 +49,7 @@ files::Names Folder::look(const std::string& pattern) {
 /// The job's files may be published by now, but a later run need not write them all.
 files::Names Folder::without_own(const std::string& pattern, const files::Names& names) {
   written();
-  files::Names own = among_inputs_.find(pattern), others;
+  files::Names own = names_->among_inputs.find(pattern), others;
   std::erase_if(own, [&](const std::string& name) {
     std::error_code ignored;
     return is_directory(std::filesystem::path(worker_.job.input_directory) / name, ignored);

@@ -263,3 +263,29 @@ def test_a_members_copy_that_a_dead_run_left_is_removed_by_the_next(tessel, tmp_
     (left / "u.npy").touch()
     tessel("run", tessel.write('write 1 to "u.npy"'), "--interpret")
     assert not left.exists()
+
+
+@pytest.mark.parametrize("kind", ["param", "tunable"])
+def test_a_run_from_the_start_in_a_used_directory_has_its_files_checked_too(tessel, tmp_path, kind):
+    tessel.write("1\n1\n", "model.csv")
+    np.save(tmp_path / "start.npy", [1.0])
+    command = "run", tessel.write(f"{kind} k = 2\ninput model: [0..?] f64\nmodel *= k\noutput model"), "-n", 1, "--job", "job"
+    for _ in range(2):
+        tessel(*command)
+    assert "is this program's output" in tessel(*command, "--set=k=3", status=1).stderr
+    assert "in spite of --output" in tessel(*command, "--bind", "model=start.npy", "--output", "results", status=1).stderr
+    assert [np.load(tmp_path / f"{name}.npy")[0] for name in ("model", "start")] == [2, 1]
+
+
+def test_an_output_is_found_through_a_link_that_only_the_submitter_has(tessel):
+    machines = Machines(tessel)
+    for name in "ab":
+        machines.own_folder(name)
+    (machines.data / "run7").mkdir()
+    (machines.data / "current").symlink_to("run7")
+    machines.write("""write 1 to "run7/a.npy"
+        print size(glob("current/*.npy")), exists("current/a.npy")
+        each k in 0..1 { write 1 to "current/b.npy"; print exists("run7/b.npy"), exists("run7/c.npy") }""")
+    machines.submit()
+    machines.join("ab")
+    assert machines.finish().stdout == "1 true\ntrue false\n"

@@ -54,6 +54,8 @@ class Lender {
   /// A lender serves one thread. Any other may call this, and nothing else, to get its own.
   virtual std::unique_ptr<Lender> another() const = 0;
 
+  /// Whether this machine sees the submitter's own directory at that path. It asks nobody.
+  virtual bool shares(const std::string& directory) const = 0;
   /// In the job's input directory.
   virtual std::vector<std::string> files_named(const std::string& name) = 0;
   /// Likewise. Throws a UserError if one that it would not lend is not among those `here`.

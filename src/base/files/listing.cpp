@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/files/file_server.h"
+#include "base/files/lender.h"
 #include "base/files/paths.h"
 #include "base/hash.h"
 
@@ -97,9 +98,6 @@ Names entries_matching(const fs::path& folder, const std::string& step) {
   return found;
 }
 
-/// The same however the folder is reached. It need not exist.
-std::string real_folder(const fs::path& folder) { return directory_of(entry_of(folder / ".")); }
-
 }  // namespace
 
 std::string exact_pattern(const std::string& path) {
@@ -159,16 +157,29 @@ Names names_in(const job::Input& listing) {
   return names;
 }
 
-WrittenNames::WrittenNames(const std::string& directory, const std::string& inputs)
-    : starts_{fs::absolute(directory.empty() ? "." : directory)} {
+WrittenNames::WrittenNames(const std::string& directory, const std::string& inputs,
+                           Lender* submitter)
+    : submitter_(submitter), starts_{fs::absolute(directory.empty() ? "." : directory)} {
   if (!inputs.empty()) starts_.insert(fs::absolute(inputs));
+  for (const std::string& start : starts_)
+    if (submitter != nullptr && !submitter->shares(start))
+      unshared_.push_back(fs::path(start) / "");
+}
+
+std::uint64_t WrittenNames::identity_of(const std::string& path) const {
+  const auto holds_it = [&](const std::string& start) { return path.starts_with(start); };
+  if (std::ranges::none_of(unshared_, holds_it)) return hash_text(entry_of(path));
+  if (!answers_.contains(path)) answers_.emplace(path, submitter_->identity_of(path));
+  return answers_.at(path);
 }
 
 void WrittenNames::add(const std::string& path, std::int64_t number) {
   for (fs::path name : {fs::absolute(path), fs::path(entry_of(path))})
     for (; name.has_relative_path() && spellings_.insert(name).second; name = name.parent_path())
-      if (name.filename() != "." && name.filename() != "..")
-        folders_[real_folder(name.parent_path())].emplace(name.filename(), number);
+      if (name.filename() != "." && name.filename() != "..") {
+        folders_[identity_of(name.parent_path() / ".")].emplace(name.filename(), number);
+        first_writes_.emplace(identity_of(name), number);
+      }
 }
 
 Names WrittenNames::find(const std::string& pattern, std::int64_t after, std::int64_t last) const {
@@ -184,7 +195,7 @@ Names WrittenNames::find(const std::string& pattern, std::int64_t after, std::in
     for (const fs::path folder : folders)
       for (const auto& [name, number] : entries_in(start / folder, steps.all.back()))
         if (after < number && number <= last &&
-            (!steps.wants_folders || folders_.contains(real_folder(start / folder / name))))
+            (!steps.wants_folders || folders_.contains(identity_of(start / folder / name / "."))))
           found.insert(folder / name);
   }
   return {found.begin(), found.end()};
@@ -193,14 +204,13 @@ Names WrittenNames::find(const std::string& pattern, std::int64_t after, std::in
 WrittenNames::Entries WrittenNames::entries_in(const fs::path& folder,
                                                const std::string& step) const {
   const Start start(step);
-  // A step without wildcards may be a link, or `..`.
-  const fs::path first = start.is_all ? fs::path(entry_of(folder / start.letters))
-                                      : fs::path(real_folder(folder)) / start.letters;
-  const auto known = folders_.find(first.parent_path());
-  const Entries none;
-  const Entries& all = known == folders_.end() ? none : known->second;
-  if (start.is_all)
-    return {{start.letters, all.contains(first.filename()) ? all.at(first.filename()) : 0}};
+  if (start.is_all) {  // It may be a link, or `..`.
+    const auto write = first_writes_.find(identity_of(folder / start.letters));
+    return {{start.letters, write == first_writes_.end() ? 0 : write->second}};
+  }
+  const auto known = folders_.find(identity_of(folder / "."));
+  if (known == folders_.end()) return {};
+  const Entries& all = known->second;
   Entries found;
   for (auto entry = all.lower_bound(start.letters);
        entry != all.end() && entry->first.starts_with(start.letters); ++entry)

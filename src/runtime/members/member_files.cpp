@@ -74,8 +74,7 @@ files::WriteTable MemberFiles::whole_table(const std::string& path) {
 
 const MemberFiles::Own& MemberFiles::own() {
   const job::Job& job = worker_.job;
-  if (!own_)
-    own_ = Own{new_table(), files::WrittenNames(job.output_directory, job.input_directory)};
+  if (!own_) own_ = Own{new_table(), no_names_yet(worker_, job.output_directory)};
   while (own_->events < events()) {
     const Event& event = events_[own_->events++];
     if (const auto* opened = std::get_if<Opened>(&event); opened && opened->intake)

@@ -23,6 +23,7 @@ class Borrower final : public files::Lender {
   std::unique_ptr<Lender> another() const override {
     return std::make_unique<Borrower>(job_, line_.another());
   }
+  bool shares(const std::string& directory) const override;
   std::vector<std::string> files_named(const std::string& name) override;
   std::vector<std::string> find_matches(const std::string& pattern,
                                         const std::vector<std::string>& here) override;
@@ -47,8 +48,6 @@ class Borrower final : public files::Lender {
     SubmitterLine line;
     std::unique_ptr<Call> kept_call;
   };
-
-  bool shares(const std::string& directory) const;
 
   const job::Job& job_;
   SubmitterLine line_;
