@@ -25,8 +25,21 @@ Now its changes are facts, `job.json` has its first values, and `take_up` serves
 | Put the change after them | The job would fail again before it came to the change |
 | **Publish them, and keep what they replace** | Chosen. It costs a link, or a copy, and a hash of each such file |
 
-The files are put back whenever such a job resumes, also without a change. Otherwise it saves an iteration later, fails again, and the kept versions are of the wrong save.
-The unsaved writes are published as copies, since a checkpoint may list a write whose iteration is not below the saved one.
+The publisher's log is cut back whenever such a job resumes, also without a change. Otherwise it saves an iteration later, fails again, and the kept versions are of the wrong save.
+With tunables the unsaved writes are published as copies, since a checkpoint may list a write whose iteration is not below the saved one.
+
+When should the files themselves go?
+
+| Option | Verdict |
+|---|---|
+| When the command takes the job up | Built first. It [lost results](bugs/refused_retry_deletes_published_results.md) that the job could not make again |
+| Only with a change | Not built. The kept versions would be of the wrong save, and a mended input is a change that no command announces |
+| All at the retry's first write | Not built. A retry that gets halfway loses the other half |
+| **Each when the job has got past it** | Chosen |
+
+Such a file is a **leftover**. A write that only repeats what led to it stays in the stage, so a retry that fails again, or earlier, changes no byte. Any other write replaces it; an HDF5 file is put back first, and so ends with an undisturbed run's bytes. One that is not written again goes once a save, or on one machine a write, lies beyond it, or else at the end. Until then `glob` and `exists` overlook it.
+
+Whenever the log is cut or removed, `published.earlier` gets the hashes of what it had. At its end the job names each of those that is still there and is no result. A result whose file holds one of those instead counts as lost.
 
 After a kill nothing is taken back, because nobody has recorded what the job left, and so a user's edit could not be told from it. The change follows the frontier instead.
 

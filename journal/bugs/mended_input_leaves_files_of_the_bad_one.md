@@ -4,9 +4,11 @@
 
 **Showed.** A failed job resumed with a mended input and ended with 0. A file that only the bad data had caused stayed, unmentioned.
 
-**Cause.** Unsaved writes can be taken back only in a job with tunables.
+**Cause.** Unsaved writes could be taken back only in a job with tunables.
 
-**Partly fixed.** The job names such files when it finishes, but not a dataset in an HDF5 file that it still writes. On one machine, a changed input that was read after the point is refused unless the job failed.
-Taking the writes back in every job [lost results](refused_retry_deletes_published_results.md), and was undone. They should go only once the job has got past them.
+**Fix.** They are in every job with inputs, [once it has got past them](../one-history.md#the-files-of-a-failed-job). On one machine, a changed input that was read after the point is refused unless the job failed.
+Taking them back at once [lost results](refused_retry_deletes_published_results.md). Leaving them for later made `if not exists(p) { write x to p }` lose its file, until searches overlooked them.
 
-**Test.** `test_no_file_of_the_bad_input_stays` in `tests/launch/test_mending.py`, which is expected to fail.
+**Cost.** A link, or a copy, of each file that such a write replaces. On one machine that is also paid by a healthy job, once for each restart point after which it reads a new input. If there is no room, the files are only named.
+
+**Test.** `test_files_stay_until_a_retry_gets_past_them` in `tests/launch/test_mending.py`.

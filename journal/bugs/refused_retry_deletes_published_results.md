@@ -6,8 +6,8 @@
 
 **Cause.** [A fix](mended_input_leaves_files_of_the_bad_one.md) took those writes back in every job with inputs, before it knew that the job could go on.
 
-**Fix.** That fix is undone. A job with tunables still takes them back at once, as its manual says, and so can lose them if their inputs or its checkpoint have gone.
+**Fix.** At first that fix was undone, which left [jobs with tunables](refused_retry_with_a_tunable_deletes_results.md). Now [no file goes until the job has got past it](../one-history.md#the-files-of-a-failed-job).
 
-**Cost.** Files of a bad input stay, and are named.
+**Cost.** See there.
 
-**Test.** In `tests/launch/test_mending.py`: `test_a_retry_that_cannot_go_on_takes_no_file_back`, whose case with a tunable is expected to fail.
+**Test.** In `tests/launch/test_mending.py`: `test_files_stay_until_a_retry_gets_past_them`.

@@ -2,6 +2,7 @@
 
 #include "base/encoding.h"
 #include "base/files/lender.h"
+#include "base/files/paths.h"
 #include "runtime/file_steps.h"
 #include "runtime/members/member_files.h"
 
@@ -42,8 +43,14 @@ const files::WrittenNames& Folder::written() {
 files::Names Folder::look(const std::string& pattern) {
   files::Names here = files::find_matches(worker_.job.input_directory, pattern);
   const bool is_complete = here.size() == 1 && files::exact_pattern(here[0]) == pattern;
-  if (is_complete || worker_.job.submitter.addresses.empty()) return here;
-  return files::united(here, worker_.host.lender()->find_matches(pattern, here));
+  if (!is_complete && !worker_.job.submitter.addresses.empty())
+    here = files::united(here, worker_.host.lender()->find_matches(pattern, here));
+  if (const job::Job& job = worker_.job; !job.leftovers.empty())
+    std::erase_if(here, [&](const std::string& name) {
+      return job.leftovers.contains(
+          files::entry_of(std::filesystem::path(job.input_directory) / name));
+    });
+  return here;
 }
 
 /// The job's files may be published by now, but a later run need not write them all.
@@ -62,7 +69,10 @@ files::Names Folder::as_first_seen(const std::string& pattern) {
   const std::string& directory = worker_.job.input_directory;
   const job::Inputs& known = worker_.inputs.all();
   const std::string name = files::listing_of(directory, pattern).name();
-  if (known.contains(name)) return files::names_in(known.at(name));
+  if (known.contains(name)) {
+    worker_.inputs.adopt(known.at(name));
+    return files::names_in(known.at(name));
+  }
   // An earlier rank 0 may have had another copy of the job's directory, and so may a later one.
   files::Lender* const submitter = worker_.host.saves() ? worker_.host.lender() : nullptr;
   if (!submitters_) submitters_ = submitter ? submitter->known_listings() : job::Inputs();

@@ -3,6 +3,7 @@
 import os
 import subprocess
 
+import h5py
 import numpy as np
 import pytest
 
@@ -44,30 +45,83 @@ def test_an_input_that_no_line_rests_on_may_be_mended(held, machines, flaw):
     np.save(held.directory / "day.npy", np.ones(4))
     result = held.submit(*machines).wait()
     assert result.stdout == "stacking\n131\n" and held.events("resumed")[-1]["iteration"] > 0
-    assert ("no part of its results" in result.stderr and "event.npy" in result.stderr) == (flaw == "garbled")
+    assert not list(held.out.glob("*")) and ("event.npy, so that is taken back" in result.stderr) == (flaw == "garbled")
 
 
-def fail_on_the_day(held, more=""):
-    np.save(held.directory / "day.npy", np.full(4, 1e9))
-    run = run_to_the_day(held, SIMULATED, more)
+SURVEY = """var u: [0..4] f64
+iterate k in 0..130 { u += 1 + held(k) }
+write u to "best.npy"
+for d in 0..4 {
+  input day: [0..4] f64 from "day{d}.npy"
+  if not exists("out/once{d}.npy") { write day to "once{d}.npy" }
+  write day to "latest.npy"
+  write day to "all.h5:latest"
+  write day to "all.h5:day{d}"
+  if max(day) > 100 {
+    write day to "event.npy"
+    write day to "best.npy"
+    write day to "all.h5:event"
+  }
+  assert max(day) < 1000
+}
+"""
+
+
+def save_days(held, last):
+    for d, value in enumerate([1, 2, 3, last]):
+        np.save(held.directory / f"day{d}.npy", np.full(4, float(value)))
+
+
+def outputs(folder):
+    return {path.name: path.read_bytes() for path in folder.glob("[!.]*")}
+
+
+def fail_on_the_last_day(held, machines, more):
+    held.write(more + SURVEY)
+    save_days(held, 1e9)
+    run = held.submit(*machines)
+    step_until_saved(held, 1)
     held.allow()
     run.wait(1)
+    assert "event.npy" in outputs(held.out)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/mended_input_leaves_files_of_the_bad_one.md")
-def test_no_file_of_the_bad_input_stays(held):
-    fail_on_the_day(held)
-    np.save(held.directory / "day.npy", np.ones(4))
-    held.submit(*SIMULATED).wait()
-    assert not (held.out / "event.npy").exists()
+with_and_without_a_tunable = pytest.mark.parametrize("more", ["", "tunable unused = 1\n"], ids=["plain", "tunable"])
 
 
-@pytest.mark.parametrize("more", ["", pytest.param("tunable unused = 1", marks=pytest.mark.xfail(
-    strict=True, reason="journal/bugs/refused_retry_deletes_published_results.md"))])
-def test_a_retry_that_cannot_go_on_takes_no_file_back(held, more):
-    fail_on_the_day(held, more)
-    (held.directory / "day.npy").unlink()
-    assert held.submit(*SIMULATED, "--pause-limit", 1).wait(None).returncode != 0 and (held.out / "event.npy").exists()
+@on_one_and_on_two
+@with_and_without_a_tunable
+def test_files_stay_until_a_retry_gets_past_them(held, machines, more):
+    fail_on_the_last_day(held, machines, more)
+    left = outputs(held.out)
+    for missing in 3, 1:
+        (held.directory / f"day{missing}.npy").unlink()
+        assert held.submit(*machines, "--pause-limit", 1).wait(None).returncode != 0
+        assert outputs(held.out) == left
+    save_days(held, 4)
+    held.submit(*machines).wait()
+    held.out.rename(held.directory / "mended")
+    held.tessel("run", *held.arguments())
+    assert outputs(held.directory / "mended") == outputs(held.out)
+
+
+@on_one_and_on_two
+def test_so_they_do_after_a_change(held, machines):
+    fail_on_the_last_day(held, machines, "tunable unused = 1\n")
+    (held.directory / "day3.npy").unlink()
+    assert held.submit(*machines, "--pause-limit", 1, "--set", "unused=2").wait(None).returncode != 0
+    assert {"event.npy", "once3.npy"} < set(outputs(held.out))
+
+
+@on_one_and_on_two
+def test_a_bad_inputs_dataset_is_named_if_others_have_added_to_its_file(held, machines):
+    fail_on_the_last_day(held, machines, "")
+    with h5py.File(held.out / "all.h5", "a") as file:
+        file["mine"] = [1]
+    save_days(held, 4)
+    assert f"no part of its results: {held.out}/all.h5:/event\n" in held.submit(*machines).wait().stderr
+    with h5py.File(held.out / "all.h5") as file:
+        assert file["mine"][0] == 1 and file["day3"][0] == file["latest"][0] == 4
 
 
 def test_a_bad_file_may_be_taken_out_of_a_folder_on_one_machine(tessel, tmp_path):
@@ -110,7 +164,6 @@ def test_a_change_cuts_no_line_of_a_save_that_was_under_way(tessel):
     assert lines == [f"{k} {25 if k < 25 else -1}" for k in range(30) for _ in range(20)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/input_that_crashes_an_extern_cannot_be_mended.md")
 def test_an_input_that_made_a_library_abort_can_be_mended(tessel, tmp_path):
     source = tessel.write("#include <stdlib.h>\ndouble checked(double x) { if (x > 9) abort(); return x; }", "checked.c")
     subprocess.run(["cc", "-shared", "-fPIC", source, "-o", tmp_path / "checked.so"], check=True)

@@ -53,6 +53,7 @@ void Publisher::hear(std::vector<job::Output> writes) {
   for (job::Output& write : writes) {
     has_gap |= write.number > highest_heard_ + 1;
     highest_heard_ = std::max(highest_heard_, write.number);
+    latest_iteration_ = std::max(latest_iteration_, write.iteration);
     if (has_gap) whole_after_ = std::max(whole_after_, write.iteration);
     bring_forward_those_before(write);
     unsaved_.emplace(write.iteration, std::move(write));
@@ -93,6 +94,40 @@ void Publisher::read_log() {
 void Publisher::recover() {
   read_log();
   if (in_doubt_) resolve_doubt();
+  if (has_read_leftovers_) return;
+  for (const auto& [path, leftover] : log_.leftovers()) {
+    const std::uint64_t stamp = files_[path].stamp;
+    if (stamp != 0 && stamp != leftover.saved_stamp) continue;
+    leftovers_[path] = leftover;
+    std::int64_t last = 0;
+    for (const auto& [dataset, write] : leftover.writes) last = std::max(last, write.iteration);
+    leftovers_by_iteration_.emplace(last, path);
+  }
+  has_read_leftovers_ = true;
+}
+
+const Leftovers& Publisher::leftovers() {
+  recover();
+  return leftovers_;
+}
+
+std::uint64_t Publisher::logged_stamp(const std::string& path) {
+  recover();
+  return files_[path].stamp;
+}
+
+std::set<Version> Publisher::all_versions() {
+  std::set<Version> versions = log_.earlier_versions();
+  for (const job::Output& write : published_writes())
+    versions.insert({write.file.path, write.dataset, write.hash});
+  return versions;
+}
+
+void Publisher::remember_versions(const std::vector<job::Output>& more) {
+  std::set<Version> versions = all_versions();
+  for (const job::Output& write : more)
+    versions.insert({write.file.path, write.dataset, write.hash});
+  if (!versions.empty()) log_.set_earlier_versions(versions);
 }
 
 std::size_t Publisher::logged_entries() {
@@ -104,12 +139,7 @@ std::vector<job::Output> Publisher::published_writes() {
   read_log();
   std::vector<job::Output> writes;
   const auto include = [&](const std::string& path, const std::map<std::string, Mark>& marks) {
-    for (const auto& [dataset, mark] : marks)
-      writes.push_back({.file = {path},
-                        .dataset = dataset,
-                        .hash = mark.hash,
-                        .iteration = mark.iteration,
-                        .number = mark.number});
+    for (const auto& [dataset, mark] : marks) writes.push_back(mark.write_to(path, dataset));
   };
   for (const auto& [path, file] : files_) include(path, file.published);
   if (in_doubt_) include(in_doubt_->candidate.file.path, in_doubt_->marks);
@@ -130,8 +160,9 @@ bool Publisher::is_as_published(const std::string& path) {
 }
 
 int Publisher::touches(const std::string& path) {
-  const bool is_touched = !is_as_published(path) && files_[path].stamp != 0;
-  return files_[path].touches + is_touched;
+  const File& file = files_[path];
+  const bool is_touched = !is_as_published(path) && file.stamp != 0 && !leftovers_.contains(path);
+  return file.touches + is_touched - file.own_touches;
 }
 
 void Publisher::keep_counts(const std::string& job, const std::string& output_directory) {
@@ -231,7 +262,11 @@ void Publisher::publish(std::int64_t saved, Merging merging) {
   recover();
   // Not with the save that superseded them: its news may be overtaken by that of going back.
   const bool is_news = std::exchange(saved_, saved) < saved || saved == kAll;
-  if (saved > whole_after_) admit_before(saved);
+  if (saved > whole_after_) {
+    admit_before(saved);
+    // Until it has heard of the saved writes, it cannot tell which leftovers they replace.
+    if (highest_heard_ > 0) take_back_before(saved == kAll ? latest_iteration_ : saved);
+  }
   work(merging);
   if (!is_news) return;
   for (const job::Output& write : std::exchange(superseded_, {}))
@@ -248,15 +283,16 @@ std::vector<job::Output> Publisher::publish_saved(std::int64_t saved) {
   recover();
   admit_before(saved);
   work(Merging::now);
+  holds_saved_writes_ = std::ranges::any_of(
+      leftovers_, [&](const auto& one) { return !files_[one.first].pending.empty(); });
   std::vector<job::Output> rest;
   for (const auto& [iteration, write] : unsaved_)
     if (!write.waits) rest.push_back(write);
   return rest;
 }
 
-void Publisher::publish_copies_of_unsaved() {
+void Publisher::keep_unsaved() {
   for (auto& [iteration, write] : unsaved_) write.is_kept = true;
-  publish_unsaved();
 }
 
 void Publisher::admit_before(std::int64_t iteration) {
@@ -290,6 +326,7 @@ bool Publisher::is_wanted(const File& file, const job::Output& write) {
 }
 
 void Publisher::enqueue(File& file, const job::Output& write) {
+  const bool is_behind = is_behind_leftover(write);
   Series& series = file.pending[write.series];
   const job::Output earlier = std::exchange(series.latest, write);
   const bool is_first = earlier.number == write.series && !write.dataset.empty();
@@ -305,11 +342,11 @@ void Publisher::enqueue(File& file, const job::Output& write) {
         write.input_stamp != 0
             ? write.input_stamp
             : destinations_.look_at(write.file.path).value_or(Destinations::Look{}).stamp;
-  queue_.erase({file.turn, write.file.path});
+  const bool was_queued = queue_.erase({file.turn, write.file.path}) > 0;
   file.turn = std::max(file.turn, write.number);
   if (file.waits)
     put_off_.erase(write.file.path);
-  else
+  else if (was_queued || !is_behind)
     queue_.emplace(file.turn, write.file.path);
 }
 
@@ -330,6 +367,50 @@ void Publisher::release(File& file, const job::Output& write) {
     destinations_.remove(write.file);
 }
 
+/// Whether the write only repeats one of those that led to a leftover which is still there.
+bool Publisher::is_behind_leftover(const job::Output& write) {
+  const auto leftover = leftovers_.find(write.file.path);
+  if (leftover == leftovers_.end() || !leftover->second.may_recur ||
+      !destinations_.look_at(write.file.path))
+    return false;
+  const auto left = leftover->second.writes.find(write.dataset);
+  // A saved write may have been put off, and then published with the others.
+  if (left == leftover->second.writes.end()) return destinations_.holds(write);
+  return write.number < left->second.number ||
+         (write.number == left->second.number && write.hash == left->second.hash);
+}
+
+/// A whole file that is about to be replaced is not put back first.
+void Publisher::take_back(const std::string& path) {
+  if (!leftovers_.contains(path)) return;
+  const Leftover& leftover = leftovers_.at(path);
+  File& file = files_[path];
+  bool stays = !leftover.has_datasets() && !file.pending.empty();
+  // A save that the failed run did not go by may list one of those writes, which is not made again.
+  for (const auto& [first, series] : file.pending) {
+    const job::Output& write = series.latest;
+    const auto left = leftover.writes.find(write.dataset);
+    if (left == leftover.writes.end() || left->second.name != write.file.name ||
+        destinations_.has(write.file))
+      continue;
+    file.published[write.dataset] = Mark::of(write);
+    stays = true;
+  }
+  if (!stays && log_.take_back(path, leftover) && leftover.has_datasets())
+    file.own_touches += file.stamp != 0 && !is_as_published(path);
+  else if (leftover.has_datasets() && file.stamp == 0)
+    ++file.touches;
+  file.is_urgent = !file.pending.empty() && !file.waits;
+  if (file.is_urgent) queue_.emplace(file.turn, path);
+  leftovers_.erase(path);
+}
+
+void Publisher::take_back_before(std::int64_t iteration) {
+  auto& paths = leftovers_by_iteration_;
+  for (; !paths.empty() && paths.begin()->first < iteration; paths.erase(paths.begin()))
+    take_back(paths.begin()->second);
+}
+
 void Publisher::work(Merging merging) {
   const Clock::time_point now = Clock::now();
   for (const auto& [path, since] : put_off_)
@@ -338,8 +419,10 @@ void Publisher::work(Merging merging) {
   for (; !queue_.empty(); queue_.erase(queue_.begin())) {
     const std::string& path = queue_.begin()->second;
     File& file = files_[path];
+    take_back(path);
     if (merging == Merging::now || is_due(path, file)) {
       publish_file(file);
+      file.is_urgent = false;
       put_off_.erase(path);
     } else {
       put_off_.emplace(path, now);
@@ -349,7 +432,7 @@ void Publisher::work(Merging merging) {
 
 /// The job's first write to a file is never put off, so that a refusal comes early.
 bool Publisher::is_due(const std::string& path, const File& file) {
-  if (file.published.empty() || file.published.contains("")) return true;
+  if (file.is_urgent || file.published.empty() || file.published.contains("")) return true;
   const auto since = put_off_.find(path);
   if (since != put_off_.end() &&
       Clock::now() - since->second >=
@@ -456,7 +539,7 @@ void Publisher::finish(const std::vector<job::Output>& writes) {
     file.pending.clear();
     file.kept.clear();
   }
-  std::vector<std::string> lost;
+  std::vector<job::Output> lost;
   const std::vector<job::Output> last_writes = job::last_writes(writes);
   for (const job::Output& write : last_writes) {
     if (has_published(write)) continue;
@@ -467,16 +550,23 @@ void Publisher::finish(const std::vector<job::Output>& writes) {
         published.erase(write.dataset);
     } else if (destinations_.holds(write)) {  // The log is an old one.
       published[write.dataset] = Mark::of(write);
+      leftovers_.erase(write.file.path);
     } else {
-      lost.push_back(to_string(Location{write.file.path, write.dataset}));
+      lost.push_back(write);
     }
   }
   is_finishing_ = true;
   hear(writes);
-  publish_unsaved();
-  if (!lost.empty())
+  admit_before(kAll);
+  take_back_before(kAll);
+  work(Merging::now);
+  std::vector<std::string> names;
+  for (const job::Output& write : lost)
+    if (!has_published(write)) names.push_back(to_string(Location{write.file.path, write.dataset}));
+  if (!names.empty())
     throw LostOutput(fmt::format("what it wrote to {} was lost before it could be put there",
-                                 name_several(lost)));
+                                 name_several(names)));
+  if (const std::string word = word_of_outdated(last_writes); !word.empty()) throw LostOutput(word);
   if (const std::string word = word_of_put_back(last_writes); !word.empty()) throw LostOutput(word);
   replace_inputs();
   for (const job::Output& write : last_writes) {
@@ -527,13 +617,47 @@ bool Publisher::has_departed(const job::Output& write) {
   return write.hash == 0 ? write.dataset.empty() || file.was_removed : !destinations_.holds(write);
 }
 
+bool Publisher::holds(const Version& version) {
+  job::Output write{.file = {version.path}, .dataset = version.dataset, .hash = version.hash};
+  if (destinations_.holds(write)) return true;
+  write.is_in_pieces = true;
+  return !write.dataset.empty() && destinations_.holds(write);
+}
+
+/// A result that has given way to an earlier run's does not pass for one that its user has changed.
+std::string Publisher::word_of_outdated(const std::vector<job::Output>& last_writes) {
+  const std::set<Version> earlier = log_.earlier_versions();
+  std::vector<std::string> names;
+  for (const job::Output& write : last_writes) {
+    const std::string& path = write.file.path;
+    const auto is_there = [&](const Version& version) {
+      return version.hash != write.hash && has_departed(write) && holds(version);
+    };
+    if (has_published(write) &&
+        std::any_of(earlier.lower_bound({path, write.dataset, 0}),
+                    earlier.upper_bound({path, write.dataset, UINT64_MAX}), is_there))
+      names.push_back(to_string(Location{path, write.dataset}));
+  }
+  return names.empty() ? "" : "an earlier run's values are in " + name_several(names);
+}
+
+std::vector<std::string> Publisher::strays(const std::vector<job::Output>& writes) {
+  std::set<std::pair<std::string, std::string>> known;
+  for (const job::Output& write : writes) known.emplace(write.file.path, write.dataset);
+  std::vector<std::string> names;
+  for (const Version& version : all_versions())
+    if (!known.contains({version.path, version.dataset}) && holds(version))
+      names.push_back(to_string(Location{version.path, version.dataset}));
+  return names;
+}
+
 std::string Publisher::word_of_departed(const std::vector<job::Output>& writes) {
   std::set<std::string> named, in_pieces, left_on_machines;
   std::vector<std::string> gone, changed, lacking;
   for (const job::Output& write : job::last_writes(writes)) {
     const std::string& path = write.file.path;
     if (write.is_in_pieces) (write.shares_pieces ? in_pieces : left_on_machines).insert(path);
-    if (named.contains(path) || !has_departed(write)) continue;
+    if (named.contains(path) || leftovers_.contains(path) || !has_departed(write)) continue;
     named.insert(path);
     (destinations_.look_at(path) ? changed : gone).push_back(path);
   }
@@ -541,12 +665,6 @@ std::string Publisher::word_of_departed(const std::vector<job::Output>& writes) 
     if (!named.contains(path) && !left_on_machines.contains(path) &&
         destinations_.lacks_pieces(path))
       lacking.push_back(path);
-  std::set<std::string> strays;
-  for (const auto& [path, file] : files_)
-    if (!file.published.empty() && file.stamp != 0) strays.insert(path);
-  for (const job::Output& write : writes) strays.erase(write.file.path);
-  if (!is_finishing_) strays.clear();
-  std::erase_if(strays, [&](const std::string& path) { return !destinations_.look_at(path); });
   std::string word;
   const auto add = [&](const char* what, const std::vector<std::string>& paths) {
     if (!paths.empty()) word += (word.empty() ? "" : "; ") + (what + name_several(paths));
@@ -554,8 +672,8 @@ std::string Publisher::word_of_departed(const std::vector<job::Output>& writes) 
   add("written by the job, but no longer there: ", gone);
   add("changed since the job wrote to it: ", changed);
   add("written by the job, but its pieces are missing: ", lacking);
-  add("written before the job went back to a save, and no part of its results: ",
-      {strays.begin(), strays.end()});
+  if (is_finishing_)
+    add("written by an earlier run of the job, and no part of its results: ", strays(writes));
   return word;
 }
 

@@ -95,6 +95,45 @@ class Destinations {
   virtual void remove_old_pieces(const job::Output& write, bool is_last) = 0;
 };
 
+/// Of a write that has been published.
+struct Mark {
+  std::int64_t number = 0;
+  std::uint64_t hash = 0;
+  std::string name;
+  std::int64_t iteration = 0;
+  static Mark of(const job::Output& write) {
+    return {write.number, write.hash, write.file.name, write.iteration};
+  }
+  job::Output write_to(const std::string& path, const std::string& dataset) const {
+    return {
+        .file = {path}, .dataset = dataset, .hash = hash, .iteration = iteration, .number = number};
+  }
+  TESSEL_FIELDS(number, hash, name, iteration)
+};
+
+/// A file as a failed run left it, with writes that followed the last save. The log no longer has
+/// those, but the file stays until the job has got past them, since it may never be able to.
+struct Leftover {
+  std::map<std::string, Mark> writes;  // The last of those, by dataset.
+  std::uint64_t saved_stamp = 0;       // As the log had it before them.
+  std::string old_name;                // Under which the file of then is kept, if there was one.
+  std::optional<std::uint64_t> hash;   // Of what the run left, once that is known.
+  bool is_shared = false;              // Others have added datasets since the old one.
+  bool may_recur = true;               // No tunable has been changed since.
+
+  bool has_datasets() const { return !writes.contains(""); }
+  TESSEL_FIELDS(writes, saved_stamp, old_name, hash, is_shared, may_recur)
+};
+using Leftovers = std::map<std::string, Leftover>;  // By path.
+
+/// What a job has once published.
+struct Version {
+  std::string path, dataset;
+  std::uint64_t hash = 0;
+  auto operator<=>(const Version&) const = default;
+  TESSEL_FIELDS(path, dataset, hash)
+};
+
 /// A job that nobody can take over needs none, and uses this one as it is.
 class PublishingLog {
  public:
@@ -107,6 +146,17 @@ class PublishingLog {
   virtual void keep_first(std::size_t /*count*/) {}
   /// Where a path in an entry that has been read is now (relocation.h).
   virtual std::string present_path(const std::string& path) const { return path; }
+
+  /// Some may have been replaced since, which the entries tell.
+  virtual Leftovers leftovers() { return {}; }
+  /// Puts the old file back, unless somebody has changed the one that is there. True if it has.
+  virtual bool take_back(const std::string& /*path*/, const Leftover& /*leftover*/) {
+    return false;
+  }
+
+  /// These outlast the entries, for as long as the job does.
+  virtual std::set<Version> earlier_versions() { return {}; }
+  virtual void set_earlier_versions(const std::set<Version>& /*versions*/) {}
 };
 
 /// The job has finished, but a staged file is gone, and was never published.
@@ -146,10 +196,10 @@ class Publisher {
   void publish(std::int64_t saved, Merging merging = Merging::when_due);
   /// For a job that ends with an error: the same for all, but its last save remains of use.
   void publish_unsaved();
-  /// In two steps, for such a job that may go back to that save. The first returns the writes that
-  /// the second will publish. That leaves their staged files, since the checkpoint may list some.
+  /// Comes before that, if it may go back to that save. Returns the writes that are left.
   std::vector<job::Output> publish_saved(std::int64_t saved);
-  void publish_copies_of_unsaved();
+  /// Their staged files then stay, since the checkpoint may list one that a later one replaces.
+  void keep_unsaved();
   /// For one that has finished, with its whole list. If it throws `LostOutput`, it has published
   /// all that it could, but replaced no input.
   void finish(const std::vector<job::Output>& writes);
@@ -158,6 +208,15 @@ class Publisher {
 
   /// After an error that ends the job at that write: neither it nor a later one is tried again.
   void give_up_from(std::int64_t number);
+
+  /// Comes before the log is cut or removed. Adds what it has, and `more`, to the earlier versions.
+  void remember_versions(const std::vector<job::Output>& more = {});
+  /// Those that it has neither replaced nor taken back.
+  const Leftovers& leftovers();
+  /// After `publish_saved`: whether a leftover has kept it from publishing any.
+  bool holds_writes_back() const { return holds_saved_writes_; }
+  std::uint64_t logged_stamp(const std::string& path);
+  bool is_finishing() const { return is_finishing_; }
 
   std::size_t logged_entries();
   /// As far as the log tells of them. The last may not have been renamed yet.
@@ -176,16 +235,6 @@ class Publisher {
 
  private:
   using Clock = std::chrono::steady_clock;
-  struct Mark {
-    std::int64_t number = 0;
-    std::uint64_t hash = 0;
-    std::string name;
-    std::int64_t iteration = 0;
-    static Mark of(const job::Output& write) {
-      return {write.number, write.hash, write.file.name, write.iteration};
-    }
-    TESSEL_FIELDS(number, hash, name, iteration)
-  };
   using Counts = std::map<std::string, std::int64_t>;  // By directory.
   struct Entry {
     Candidate candidate;
@@ -207,11 +256,13 @@ class Publisher {
     std::map<std::string, job::Output> kept;             // For reading back, by dataset.
     std::int64_t turn = 0;                               // Its key in `queue_`, or 0.
     bool waits = false;
+    bool is_urgent = false;  // Its pending writes were there until it was taken back.
     /// Of the file that it waits to replace, in a job that does not check its inputs by hashes.
     std::optional<std::uint64_t> awaited_stamp;
     /// Between two of the job's merges. Its earlier datasets may then be missing from the later
     /// one.
     int touches = 0;
+    int own_touches = 0;  // By taking it back.
     bool was_removed = false;
     bool predates_log = false;  // So it may have been touched unseen before the first merge.
     Clock::duration last_merge{};
@@ -228,6 +279,13 @@ class Publisher {
   void enqueue(File& file, const job::Output& write);
   void release(File& file, const job::Output& write);
   static bool is_needed(const File& file, const job::Output& write);
+  bool is_behind_leftover(const job::Output& write);
+  void take_back(const std::string& path);
+  void take_back_before(std::int64_t iteration);
+  bool holds(const Version& version);
+  std::set<Version> all_versions();
+  std::string word_of_outdated(const std::vector<job::Output>& last_writes);
+  std::vector<std::string> strays(const std::vector<job::Output>& writes);
   void work(Merging merging);
   bool is_due(const std::string& path, const File& file);
   std::vector<Placing> steps_for(const File& file, std::int64_t before = kAll);
@@ -248,9 +306,12 @@ class Publisher {
   bool has_recovered_ = false, is_finishing_ = false;
   std::size_t entries_ = 0;  // Those of the log that are beyond doubt.
   std::optional<Entry> in_doubt_;
+  bool has_read_leftovers_ = false, holds_saved_writes_ = false;
+  Leftovers leftovers_;
+  std::multimap<std::int64_t, std::string> leftovers_by_iteration_;  // That of the last write.
 
   std::multimap<std::int64_t, job::Output> unsaved_;  // By iteration, and then as they were heard.
-  std::int64_t highest_heard_ = 0, saved_ = 0;
+  std::int64_t highest_heard_ = 0, latest_iteration_ = 0, saved_ = 0;
   std::int64_t whole_after_ = -1;  // Up to this iteration, some writes may not have been heard of.
   std::map<std::string, File> files_;
   std::set<std::pair<std::int64_t, std::string>> queue_;  // By the number of a file's last write.

@@ -33,8 +33,13 @@ void link_or_copy(const FileDescriptor& file, const FileDescriptor& folder,
 std::string Attic::keep(const std::string& path) {
   if (const auto status = status_if_present(path); !status || !S_ISREG(status->st_mode)) return "";
   std::string name = unique_suffix();
-  link_or_copy(FileDescriptor::open(path, O_RDONLY), folder_->make_folder(kFolder).descriptor(),
-               name);
+  try {
+    link_or_copy(FileDescriptor::open(path, O_RDONLY), folder_->make_folder(kFolder).descriptor(),
+                 name);
+  } catch (const WorldError&) {
+    drop(name);  // Half a copy may have filled the disk.
+    throw;
+  }
   return name;
 }
 

@@ -350,7 +350,7 @@ void Ledger::clear() const {
   node::forget_moves(*folder_);
   clear_log();
   for (const char* name : {"summary.json", "outputs.earlier", "inputs.doubted", "inputs.last",
-                           "inputs.lengthened", kEvents, Frontier::kName})
+                           "inputs.lengthened", kEvents, kEarlierVersions, Frontier::kName})
     folder_->remove(name);
 }
 

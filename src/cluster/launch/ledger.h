@@ -90,7 +90,8 @@ class Ledger {
  public:
   static constexpr char kVariables[] = "job.variables";
   static constexpr char kPrinted[] = "printed", kLog[] = "log", kLogLength[] = "log.length",
-                        kEvents[] = "events.jsonl", kPublished[] = "published";
+                        kEvents[] = "events.jsonl", kPublished[] = "published",
+                        kEarlierVersions[] = "published.earlier";
 
   explicit Ledger(node::JobFolder folder)
       : folder_(std::move(folder)), book_(node::book_in(folder_)) {}

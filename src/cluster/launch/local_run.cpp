@@ -66,6 +66,7 @@ job::Job job_of(const Request& request) {
   job::Job job = request.job;
   job.name = files::name_for_own_run();
   job.secret = unique_suffix();
+  if (request.keeps_points()) job.leftovers = new_leftovers(request.job_folder);
   return job;
 }
 

@@ -66,6 +66,7 @@ void finish(const Request& request, const std::string& job, files::Publisher& pu
   if (request.saves() && !request.tunables.empty() && !request.is_unnamed)
     keep_writes(Ledger(request.job_folder), writes);
   finish_publishing(request, publisher, writes, tell);
+  Attic(request.job_folder).clear();
   if (!request.keeps_points())
     return forget_outputs(request.job_folder, job, places_of(request, writes));
   // Its log stays, since only that tells whether the outputs still stand.
@@ -102,7 +103,24 @@ void keep_counts(const Request& request, files::Publisher& publisher) {
 std::vector<job::Output> published_writes(const node::JobFolder& folder) {
   files::UserFiles files([](const std::string&) {});
   PublishedLog log(folder);
-  return files::Publisher(files, log).published_writes();
+  std::vector<job::Output> writes = files::Publisher(files, log).published_writes();
+  for (const auto& [path, leftover] : log.leftovers())
+    for (const auto& [dataset, mark] : leftover.writes)
+      if (files.look_at(path)) writes.push_back(mark.write_to(path, dataset));
+  return writes;
+}
+
+std::set<std::string> new_leftovers(const node::JobFolder& folder) {
+  std::set<std::string> entries;
+  for (const auto& [path, leftover] : PublishedLog(folder).leftovers())
+    if (leftover.old_name.empty()) entries.insert(files::entry_of(path));
+  return entries;
+}
+
+void remember_versions(const node::JobFolder& folder, const std::vector<job::Output>& more) {
+  files::UserFiles files([](const std::string&) {});
+  PublishedLog log(folder);
+  files::Publisher(files, log).remember_versions(more);
 }
 
 bool has_hidden_files(const node::JobFolder& folder, const std::string& directory) {
@@ -196,6 +214,36 @@ void PublishedLog::keep_first(std::size_t count) {
   ends_.resize(count + 1);
 }
 
+files::Leftovers PublishedLog::leftovers() {
+  moved_ = node::relocation_in(*folder_);
+  Attic attic(folder_);
+  return life::SavedOutputs::leftovers(attic, *this);
+}
+
+bool PublishedLog::take_back(const std::string& path, const files::Leftover& leftover) {
+  expect_own_turn();
+  if (!status_if_present(directory_of(path))) return false;  // Its user has taken the folder away.
+  std::optional<files::Turn> turn;                           // Another job may be adding to it.
+  if (leftover.has_datasets()) turn.emplace(files::target_of(path));
+  Attic attic(folder_);
+  return life::SavedOutputs::take_back(attic, path, leftover);
+}
+
+std::set<files::Version> PublishedLog::earlier_versions() {
+  using List = std::vector<files::Version>;
+  const files::Relocation moved = node::relocation_in(*folder_);
+  std::set<files::Version> versions;
+  for (const files::Version& one :
+       decode_sealed<List>(folder_->read(Ledger::kEarlierVersions).value_or("")).value_or(List()))
+    versions.insert({moved(one.path), one.dataset, one.hash});
+  return versions;
+}
+
+void PublishedLog::set_earlier_versions(const std::set<files::Version>& versions) {
+  folder_->replace(Ledger::kEarlierVersions,
+                   encode_sealed(std::vector(versions.begin(), versions.end())));
+}
+
 Publishing::Publishing(net::Loop& loop, const Request& request, Handlers handlers)
     : request_(request),
       handlers_(std::move(handlers)),
@@ -276,6 +324,11 @@ bool Publishing::has_lost(const job::Summary& summary) try {
   return true;
 }
 
+bool Publishing::may_go_back() const {
+  return request_.saves() &&
+         (!request_.tunables.empty() || !node::InputList(request_.job_folder).read().empty());
+}
+
 void Publishing::publish_at_end(const Outcome& outcome) {
   if (outcome.status == ExitStatus::done)
     return finish(request_, job_, publisher_, outcome.summary.contents, handlers_.on_notice);
@@ -284,7 +337,7 @@ void Publishing::publish_at_end(const Outcome& outcome) {
   if (may_go_back()) {
     Attic attic(request_.job_folder);
     life::publish_after_failure(publisher_, std::max(saved_, outcome.saved.iteration), attic,
-                                Frontier(request_.job_folder));
+                                Frontier(request_.job_folder), !request_.tunables.empty());
   } else {
     publisher_.publish_unsaved();
   }
@@ -309,10 +362,11 @@ Outcome Publishing::conclude(Outcome outcome, bool is_over) {
   places_.merge(places_of(request_, {}));
   // After an error all that was heard of is published, so the rest is of workers that were killed.
   bool is_spent = !is_done && outcome.status != ExitStatus::try_later && !heard_.empty() &&
-                  !may_go_back() &&
+                  !(request_.saves() && !request_.tunables.empty()) &&
                   std::ranges::none_of(heard_, [](const auto& one) { return one.second.is_kept; });
   try {
     publish_at_end(outcome);
+    is_spent = is_spent && !publisher_.holds_writes_back();
   } catch (const std::runtime_error& error) {
     is_spent = false;
     if (is_done) {

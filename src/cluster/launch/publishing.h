@@ -2,6 +2,7 @@
 //
 //   published          its log. An entry is its length, its hash and its bytes; a torn one is none
 //   published.before   if a finished job runs again, the sealed list of its writes that still stood
+//   published.earlier  the sealed list of what it had published whenever its log was cut or removed
 //   published.name     on one machine, the name of its counts (files/counts.h)
 //
 // Inputs are replaced only after the job's end is recorded, so no recovery finds one replaced. If
@@ -30,6 +31,10 @@ class PublishedLog final : public files::PublishingLog {
   void append(const std::string& entry) override;
   void keep_first(std::size_t count) override;
   std::string present_path(const std::string& path) const override { return moved_(path); }
+  files::Leftovers leftovers() override;
+  bool take_back(const std::string& path, const files::Leftover& leftover) override;
+  std::set<files::Version> earlier_versions() override;
+  void set_earlier_versions(const std::set<files::Version>& versions) override;
 
  private:
   void expect_own_turn() const;
@@ -76,8 +81,8 @@ class Publishing {
   void pass_on_notices();
   void publish_at_end(const Outcome& outcome);
   void name_departed();
-  /// Whether a change may yet take back what a job that has failed did after its last save.
-  bool may_go_back() const { return request_.saves() && !request_.tunables.empty(); }
+  /// Whether a job that has failed may take another course from its last save.
+  bool may_go_back() const;
 
   const Request& request_;
   Handlers handlers_;
@@ -112,7 +117,12 @@ Outcome unpublished(const std::runtime_error& error, bool can_resume);
 std::string name_of_job(const Request& request);
 /// For a job that can resume.
 void keep_counts(const Request& request, files::Publisher& publisher);
+/// With those of its leftovers.
 std::vector<job::Output> published_writes(const node::JobFolder& folder);
+/// For `job::Job::leftovers`.
+std::set<std::string> new_leftovers(const node::JobFolder& folder);
+/// As `files::Publisher::remember_versions`.
+void remember_versions(const node::JobFolder& folder, const std::vector<job::Output>& more = {});
 /// Whether that directory has a count or a stage of the job's.
 bool has_hidden_files(const node::JobFolder& folder, const std::string& directory);
 

@@ -138,6 +138,8 @@ void Records::reopen(Course course, const std::vector<job::Output>& standing) {
   const bool repeats_end = course == Course::repeat_end;
   remember_outputs(ledger_, summary_);
   if (request_.keeps_points() && finished_.empty()) name_leftovers(request_);
+  remember_versions(ledger_.folder(),
+                    has_same_output() ? summary_.contents : std::vector<job::Output>());
   forget_outputs();
   if (request_.keeps_points() && repeats_end)
     RestartPoints::recall_last(*ledger_.folder());

@@ -18,6 +18,7 @@ class Records final : public life::Records {
 
   life::Frontier& frontier() override { return frontier_; }
   life::Attic& attic() override { return attic_; }
+  files::Destinations& destinations() override { return files_; }
   files::PublishingLog& published() override { return published_; }
   life::Values first_values() override { return request_.job.parameters; }
   void set_first_values(const life::Values& values) override;
@@ -47,6 +48,7 @@ class Records final : public life::Records {
   Ledger ledger_;
   Frontier frontier_{ledger_.folder()};
   Attic attic_{ledger_.folder()};
+  files::UserFiles files_{std::bind_front(&Records::say, this)};
   PublishedLog published_{ledger_.folder()};
   // If the job has finished.
   Json finished_ = ledger_.finished_as().value_or(Json::object());

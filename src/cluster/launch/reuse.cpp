@@ -56,6 +56,7 @@ void publish_from_the_start(const Request& request) {
   PublishedLog log(request.job_folder);
   const std::vector<job::Output> standing = log.standing();
   if (standing.empty()) name_leftovers(request);
+  remember_versions(request.job_folder);
   forget_outputs(request.job_folder, "", known_places(request));
   // The last run may have replaced some.
   log.start_with(life::Results::of(standing, files::no_longer_held(standing), 0).standing);

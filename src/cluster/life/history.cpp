@@ -63,18 +63,20 @@ class TakingUp {
     const std::optional<std::string> late = finished_ ? why_too_late() : std::nullopt;
     const Course course = facts_.finish && finished_ ? reopen(*finished_, late) : resume(late);
     if (course == Course::show_log) return {course};
-    const std::vector<std::string> paths = SavedOutputs::put_back(
-        records_.attic(), records_.published(), records_.frontier(), has_change);
+    const std::vector<std::string> paths =
+        SavedOutputs::go_back(records_.attic(), records_.destinations(), records_.published(),
+                              records_.frontier(), has_change);
     if (!paths.empty())
-      records_.say(
-          fmt::format("the job goes on from before what it last wrote to {}, so that is taken back",
-                      fmt::join(paths, ", ")));
+      records_.say(fmt::format(
+          "the job goes on from before what it last wrote to {}, so that is taken back as the job "
+          "gets past it",
+          files::name_several(paths)));
     if (const Values asked = ask_for(book_, first_, command_.values); !asked.empty())
       records_.say("changing to " + describe_values(asked));
     const bool starts_over =
         late || (has_change && command_.is_on_one_machine && !records_.has_restart_point());
     if (has_change && !is_starting_over()) take_end_back(starts_over);
-    if (starts_over && !late) records_.reopen(Course::from_the_start, {});
+    if (starts_over && !late) begin_anew(Course::from_the_start, {});
     if (starts_over) start_over();
     return {course, starts_over};
   }
@@ -130,6 +132,12 @@ class TakingUp {
     return old && number(value) >= *old;
   }
 
+  void begin_anew(Course course, const std::vector<job::Output>& standing) {
+    // Only the log could tell that the end has replaced the leftovers.
+    if (facts_.finish) records_.attic().clear();
+    records_.reopen(course, standing);
+  }
+
   void tell_of_new_start(const std::string& reason) {
     records_.say(
         fmt::format("the job finished earlier, but {}, so it runs from the start", reason));
@@ -139,7 +147,7 @@ class TakingUp {
     records_.require_inputs(Course::resume);
     if (!late) return Course::resume;
     tell_of_new_start(*late);
-    records_.reopen(Course::from_the_start, {});
+    begin_anew(Course::from_the_start, {});
     return Course::from_the_start;
   }
 
@@ -165,7 +173,7 @@ class TakingUp {
     if (!has_change)
       book_.add(facts_.run, Repeated{end.turn, end.iterations, facts_.changes_made()},
                 Durability::synced);
-    records_.reopen(course, results.standing);
+    begin_anew(course, results.standing);
     return course;
   }
 

@@ -42,6 +42,7 @@ class Records {
 
   virtual Frontier& frontier() = 0;
   virtual Attic& attic() = 0;
+  virtual files::Destinations& destinations() = 0;
   virtual files::PublishingLog& published() = 0;
   virtual Values first_values() = 0;
   virtual void set_first_values(const Values& values) = 0;

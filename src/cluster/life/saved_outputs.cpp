@@ -7,94 +7,132 @@
 
 namespace tessel::life {
 
-SavedOutputs::SavedOutputs(Attic& attic, files::Publisher& publisher, const Frontier& frontier)
-    : attic_(&attic),
-      publisher_(&publisher),
-      record_{.logged_entries = publisher.logged_entries(), .frontier = frontier.place()} {}
+namespace {
 
-void SavedOutputs::keep(const job::Output& write) {
-  const std::string& path = write.file.path;
-  if (record_.files.contains(path)) return;
-  touches_[path] = publisher_->touches(path);
-  record_.files[path] = {.old_name = attic_->keep(path), .has_datasets = !write.dataset.empty()};
+/// Whether nothing of anybody else's would go with it.
+bool is_own(Attic& attic, const std::string& path, const files::Leftover& leftover) {
+  const std::uint64_t hash = attic.hash_at(path);
+  return hash == 0 || (!leftover.is_shared && hash == leftover.hash) ||
+         (!leftover.old_name.empty() && hash == attic.hash_of(leftover.old_name));
 }
 
-void SavedOutputs::prepare_for(const job::Output& write, Frontier& frontier) {
+}  // namespace
+
+SavedOutputs::SavedOutputs(Attic& attic, files::Publisher& publisher, const Frontier& frontier)
+    : attic_(&attic), publisher_(&publisher), save_{publisher.logged_entries(), frontier.place()} {}
+
+void SavedOutputs::keep(const job::Output& write) {
   if (write.waits || publisher_->has_published(write)) return;
-  keep(write);
+  const std::string& path = write.file.path;
+  if (!files_.contains(path)) {
+    touches_[path] = publisher_->touches(path);
+    const files::Leftovers& earlier = publisher_->leftovers();
+    const std::string name =
+        earlier.contains(path) ? earlier.at(path).old_name : attic_->keep(path);
+    if (!earlier.contains(path) && !name.empty()) own_names_.insert(name);
+    files_[path] = {.saved_stamp = publisher_->logged_stamp(path), .old_name = name};
+  }
+  files_[path].writes[write.dataset] = files::Mark::of(write);
+}
+
+void SavedOutputs::let_stand(const job::Output& write, Frontier& frontier) {
+  if (write.waits || publisher_->has_published(write)) return;
   frontier.raise({write.iteration + 1});
 }
 
 void SavedOutputs::record(bool has_published) {
-  for (auto& [path, file] : record_.files) {
+  Record record{publisher_->leftovers(), save_};
+  for (auto& [path, file] : files_) {
+    if (has_published && record.files.contains(path)) continue;  // It has only been repeated.
     if (has_published) file.hash = attic_->hash_at(path);
-    file.is_shared = publisher_->touches(path) > touches_.at(path);
+    file.is_shared = file.has_datasets() && publisher_->touches(path) > touches_.at(path);
+    record.files[path] = file;
   }
-  attic_->write_record(encode_sealed(record_));
+  attic_->write_record(encode_sealed(record));
 }
 
 void SavedOutputs::record_end(std::optional<std::int64_t> failed_after) {
-  if (failed_after)
-    record_.frontier.iterations = std::min(record_.frontier.iterations, *failed_after);
+  if (publisher_->is_finishing()) return;
+  if (failed_after) save_.frontier.iterations = std::min(save_.frontier.iterations, *failed_after);
   record(/*has_published=*/true);
 }
 
 void SavedOutputs::drop() const {
-  for (const auto& [path, file] : record_.files)
-    if (!file.old_name.empty()) attic_->drop(file.old_name);
+  for (const std::string& name : own_names_) attic_->drop(name);
 }
 
-std::vector<std::string> SavedOutputs::put_back(Attic& attic, files::PublishingLog& log,
-                                                Frontier& frontier, bool has_change) {
+files::Leftovers SavedOutputs::leftovers(Attic& attic, const files::PublishingLog& log) {
+  const Record record = decode_sealed<Record>(attic.read_record().value_or("")).value_or(Record{});
+  files::Leftovers moved;
+  for (const auto& [path, file] : record.files) moved[log.present_path(path)] = file;
+  return moved;
+}
+
+bool SavedOutputs::take_back(Attic& attic, const std::string& path,
+                             const files::Leftover& leftover) {
+  if (!is_own(attic, path, leftover)) return false;
+  attic.restore(leftover.old_name, path);
+  return true;
+}
+
+std::vector<std::string> SavedOutputs::go_back(Attic& attic, files::Destinations& destinations,
+                                               files::PublishingLog& log, Frontier& frontier,
+                                               bool has_change) {
   const std::optional<std::string> bytes = attic.read_record();
   const std::optional<Record> record = decode_sealed<Record>(bytes.value_or(""));
   if (bytes && !record && has_change)
     throw Refusal(
         "outputs.saved/record in the job's directory is damaged, so the job cannot take back what "
-        "it wrote after its last save. Put "
-        "that back, or start afresh with another --job");
+        "it wrote after its last save. Put that back, or start afresh with another --job");
   if (!record) {
     attic.clear();
     return {};
   }
-  const std::size_t logged_entries = log.read().size();
-  std::map<std::string, std::string> own;  // With their old names.
-  for (const auto& [old_path, file] : record->files) {
-    const std::string path = log.present_path(old_path);
-    const std::uint64_t hash = attic.hash_at(path);
-    // A command that was killed may have put it back already.
-    if (hash == 0 || (!file.is_shared && hash == file.hash.value_or(hash)) ||
-        (!file.old_name.empty() && hash == attic.hash_of(file.old_name))) {
-      own[path] = file.old_name;
-    } else if (file.has_datasets && has_change) {
+  files::Publisher publisher(destinations, log);
+  const std::size_t logged_entries = publisher.logged_entries();
+  Record next{record->save ? leftovers(attic, log) : publisher.leftovers()};
+  std::vector<std::string> paths;
+  for (auto& [path, file] : next.files) {
+    if (!file.hash) file.hash = attic.hash_at(path);
+    if (has_change && file.has_datasets() && !is_own(attic, path, file))
       throw Refusal(
           fmt::format("the change would take back what the job wrote to {} after its last save, "
                       "but others have changed that file too. "
                       "Move it away, and the job puts back the one that it had then",
                       path));
-    } else if (file.has_datasets) {
-      attic.clear();
-      return {};
-    }
-  }
-  std::vector<std::string> paths;
-  for (const auto& [path, old_name] : own) {
-    attic.restore(old_name, path);
+    file.may_recur &= !has_change;
     paths.push_back(path);
   }
-  if (logged_entries > record->logged_entries) log.keep_first(record->logged_entries);
-  frontier.lower(record->frontier);
-  attic.clear();
+  if (const std::optional<Save>& save = record->save) {
+    if (logged_entries > save->logged_entries) {
+      publisher.remember_versions();
+      log.keep_first(save->logged_entries);
+    }
+    files::Publisher as_saved(destinations, log);
+    for (auto& [path, file] : next.files) file.saved_stamp = as_saved.logged_stamp(path);
+    if (frontier.place() != save->frontier) frontier.lower(save->frontier);
+  }
+  if (paths.empty())
+    attic.clear();
+  else
+    attic.write_record(encode_sealed(next));
   return paths;
 }
 
 void publish_after_failure(files::Publisher& publisher, std::int64_t saved, Attic& attic,
-                           const Frontier& frontier) {
+                           const Frontier& frontier, bool has_tunables) {
   const std::vector<job::Output> rest = publisher.publish_saved(saved);
   SavedOutputs outputs(attic, publisher, frontier);
-  for (const job::Output& write : rest) outputs.keep(write);
-  outputs.record(/*has_published=*/false);
-  publisher.publish_copies_of_unsaved();
+  try {
+    for (const job::Output& write : rest) outputs.keep(write);
+    outputs.record(/*has_published=*/false);
+  } catch (const WorldError&) {
+    if (has_tunables) throw;
+    outputs.drop();
+    return publisher.publish_unsaved();  // A bad input's files are then only named.
+  }
+  if (has_tunables) publisher.keep_unsaved();
+  publisher.publish_unsaved();
   outputs.record(/*has_published=*/true);
 }
 

@@ -1,6 +1,6 @@
-// A job that fails publishes all that it wrote, so that its user can see what went wrong. But a
-// change to a tunable then takes it back to its last save. So it first keeps the files that those
-// writes replace.
+// A job that fails publishes all that it wrote, so that its user can see what went wrong. But it
+// goes on from its last save, perhaps with another input or tunable. So it first keeps the files
+// that those writes replace. They become leftovers (files/publisher.h) when it is taken up again.
 #pragma once
 
 #include <map>
@@ -31,6 +31,13 @@ class Attic {
   virtual void clear() = 0;
 };
 
+/// How far a job's outputs had come at its last save.
+struct Save {
+  std::uint64_t logged_entries = 0;
+  job::Place frontier;
+  TESSEL_FIELDS(logged_entries, frontier)
+};
+
 class SavedOutputs {
  public:
   /// The outputs and the frontier as they are now.
@@ -38,8 +45,8 @@ class SavedOutputs {
 
   /// Comes before the write is published.
   void keep(const job::Output& write);
-  /// In place of that, for a job that publishes each write at once. After a kill the write stands.
-  void prepare_for(const job::Output& write, Frontier& frontier);
+  /// Follows that, in a job that publishes each write at once. After a kill the write stands.
+  void let_stand(const job::Output& write, Frontier& frontier);
   /// From now on they can be put back. It is called again once all is published.
   void record(bool has_published);
   /// For a job that publishes each write at once. If it has `failed_after` an iteration, a change
@@ -48,38 +55,34 @@ class SavedOutputs {
   /// For when a later save has made them needless.
   void drop() const;
 
-  /// For a job that resumes: puts the outputs, the publisher's log and the frontier back as they
-  /// were recorded, if they were, and returns the paths. A file that its user has changed since
-  /// stays theirs. But a job that `has_change` cannot go on adding to such an HDF5 file, and is
-  /// refused.
-  static std::vector<std::string> put_back(Attic& attic, files::PublishingLog& log,
-                                           Frontier& frontier, bool has_change);
-
-  struct File {
-    std::string old_name;               // Empty if there was none.
-    std::optional<std::uint64_t> hash;  // Of what the job left, once that is known.
-    bool has_datasets = false;
-    bool is_shared = false;  // Others have added datasets since the old one.
-    TESSEL_FIELDS(old_name, hash, has_datasets, is_shared)
-  };
+  /// For a job that resumes: puts the publisher's log and the frontier back as they were recorded,
+  /// if they were, and returns the paths of the leftovers. It changes no output. A job that
+  /// `has_change` cannot go on adding to an HDF5 file that it cannot take back, and is refused.
+  static std::vector<std::string> go_back(Attic& attic, files::Destinations& destinations,
+                                          files::PublishingLog& log, Frontier& frontier,
+                                          bool has_change);
+  /// For `files::PublishingLog`.
+  static files::Leftovers leftovers(Attic& attic, const files::PublishingLog& log);
+  static bool take_back(Attic& attic, const std::string& path, const files::Leftover& leftover);
 
   struct Record {
-    std::map<std::string, File> files;  // By path.
-    std::uint64_t logged_entries = 0;
-    job::Place frontier;
-    TESSEL_FIELDS(files, logged_entries, frontier)
+    files::Leftovers files;
+    std::optional<Save> save;  // Until the job has gone back to it.
+    TESSEL_FIELDS(files, save)
   };
 
  private:
   Attic* attic_;
   files::Publisher* publisher_;
-  Record record_;
+  Save save_;
+  files::Leftovers files_;
+  std::set<std::string> own_names_;     // In the attic. The others are those of earlier leftovers.
   std::map<std::string, int> touches_;  // By path, when each was kept.
 };
 
-/// For a job with checkpoints and tunables that has failed. Publishes all that the publisher has
+/// For a job with checkpoints that has failed. Publishes all that the publisher has
 /// heard of, so that what follows the iteration `saved` can be put back.
 void publish_after_failure(files::Publisher& publisher, std::int64_t saved, Attic& attic,
-                           const Frontier& frontier);
+                           const Frontier& frontier, bool has_tunables);
 
 }  // namespace tessel::life

@@ -75,18 +75,27 @@ void InputFiles::start(job::Inputs saved, Libraries libraries) {
           "first file back and add --accept-older, or start afresh with another --job",
           input.description()));
     }
+    std::set<std::string> later;
+    for (const auto& [name, input] : known)
+      if (!saved.contains(name)) later.insert(name);
     known.merge(saved);
     host_.read_inputs(known);
-    return encoding::encode(known);
+    return encoding::encode(std::pair(std::move(known), std::move(later)));
   });
-  const auto known = encoding::decode<job::Inputs>(bytes).value();
-  for (const auto& [name, input] : known) add(input);
+  auto [known, later] =
+      encoding::decode<std::pair<job::Inputs, std::set<std::string>>>(bytes).value();
+  for (const auto& [name, input] : known) {
+    if (!later.contains(name))
+      add(input);
+    else if (inputs_.emplace(name, input).second)
+      to_come_.insert(name);
+  }
   check_libraries();
 }
 
 bool InputFiles::add(const job::Input& input) {
   const auto [entry, is_new] = inputs_.emplace(input.name(), input);
-  if (is_new) order_.push_back(&entry->second);
+  if (is_new || to_come_.erase(entry->first) > 0) order_.push_back(&entry->second);
   return is_new;
 }
 

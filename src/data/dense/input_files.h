@@ -59,6 +59,7 @@ class InputFiles {
   void report_early(const job::Input& input);
 
   const job::Inputs& all() const { return inputs_; }
+  /// Without those that only a lost epoch has read so far, since no snapshot rests on them.
   const std::vector<const job::Input*>& in_order_of_reading() const { return order_; }
 
  private:
@@ -95,6 +96,7 @@ class InputFiles {
   Libraries libraries_;
   job::Inputs inputs_;
   std::vector<const job::Input*> order_;
+  std::set<std::string> to_come_;  // The names of the other `inputs_`.
   std::set<std::pair<std::string, std::uint64_t>> reported_early_;  // Names and hashes.
   std::map<std::string, Check> checks_;                             // By name.
   std::set<std::string> opened_;  // The paths that rank 0 has found to lead where they should.

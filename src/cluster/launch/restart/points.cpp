@@ -192,7 +192,7 @@ job::ClosingLines RestartPoints::later_lines() const {
 }
 
 void RestartPoints::record_outputs(bool has_failed) try {
-  if (saved_outputs_)
+  if (saved_outputs_ && (has_failed || !request_.tunables.empty()))
     saved_outputs_->record_end(
         has_failed ? std::optional(std::max(board_.furthest(), latest_.id.iteration))
                    : std::nullopt);
@@ -203,14 +203,26 @@ void RestartPoints::record_outputs(bool has_failed) try {
 void RestartPoints::note_input(const job::Input& input) {
   const bool may_follow_a_point = !latest_.id.is_start() || next_;
   if (!inputs_.emplace(input.name(), input).second || !may_follow_a_point) return;
-  if (input.kind == job::Input::Kind::listing) unwritten_listings_.push_back(input.name());
+  if (input.kind == job::Input::Kind::listing) return unwritten_listings_.push_back(input.name());
+  // If the job fails, its user may mend this input.
+  if (!saved_outputs_) saved_outputs_.emplace(attic_, outputs_.publisher(), frontier_);
+  if (next_ && next_->has_lines && !next_->saved_outputs)
+    next_->saved_outputs.emplace(attic_, outputs_.publisher(), frontier_);
+}
+
+void RestartPoints::keep_outputs_before(const job::Output& write) try {
+  if (saved_outputs_) saved_outputs_->keep(write);
+  if (next_ && next_->saved_outputs) next_->saved_outputs->keep(write);
+  if (saved_outputs_ && !request_.tunables.empty()) saved_outputs_->let_stand(write, frontier_);
+} catch (const WorldError&) {
+  if (!request_.tunables.empty()) throw;
+  // A healthy job must not end for want of room here. A bad input's files are then only named.
+  saved_outputs_.reset();
+  if (next_) next_->saved_outputs.reset();
 }
 
 void RestartPoints::prepare_for(const std::vector<job::Output>& writes) {
-  for (const job::Output& write : writes) {
-    if (saved_outputs_) saved_outputs_->prepare_for(write, frontier_);
-    if (next_ && next_->saved_outputs) next_->saved_outputs->prepare_for(write, frontier_);
-  }
+  for (const job::Output& write : writes) keep_outputs_before(write);
   if (unwritten_listings_.empty()) return;
   try {
     const node::InputList list = later_listings();
@@ -267,6 +279,7 @@ bool RestartPoints::hear(int rank, const node::says::Stored& stored) {
   Attempt& next = next_.value();
   if (next.error.empty()) next.error = stored.error;
   if (rank == 0) next.point.id = board_.made();
+  next.has_lines |= rank == 0;
   const bool is_last = ++next.answers == job_.processes;
   try {
     if (rank == 0 && next.error.empty()) add_files_and_lines(next.point);

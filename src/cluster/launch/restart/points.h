@@ -109,6 +109,7 @@ class RestartPoints {
     RestartPoint point;
     std::vector<std::string> earlier_names;  // In the folder, when it was ordered.
     int answers = 0;
+    bool has_lines = false;  // Rank 0 has answered, so all that it says now comes after the point.
     std::string error;
     Clock::duration took{};
     std::optional<life::SavedOutputs> saved_outputs;
@@ -117,6 +118,7 @@ class RestartPoints {
   OwnFolder folder() const { return job_folder_->make_folder(kFolder); }
   node::InputList later_listings() const;
   void resume();
+  void keep_outputs_before(const job::Output& write);
   void write_lines();
   void add_files_and_lines(RestartPoint& point);
   void record(RestartPoint point);
@@ -145,7 +147,7 @@ class RestartPoints {
   Clock::time_point due_;
   std::optional<Attempt> next_;
   Frontier frontier_{job_folder_};
-  /// If it has tunables.
+  /// If it has tunables, or has read an input since its point.
   std::optional<life::SavedOutputs> saved_outputs_;
   std::int64_t complained_at_ = -1;  // The latest point then.
 };

@@ -49,8 +49,12 @@ void FakeProject::keep_counts(files::Publisher& publisher) {
 }
 
 void FakeProject::finish(files::Publisher& publisher) {
-  book.publish([&](const std::string& /*list*/) { publisher.finish(directory.summary.contents); });
-  word_of_departed = publisher.word_of_departed(directory.summary.contents);
+  book.publish([&](const std::string& /*list*/) {
+    publisher.finish(directory.summary.contents);
+    directory.word_of_departed = publisher.word_of_departed(directory.summary.contents);
+    if (!directory.word_of_departed.empty()) say(directory.word_of_departed);
+  });
+  clear();
   if (!setting.is_on_one_machine) return forget_outputs();
   outputs.stage.clear();
   outputs.counts.erase(directory.name_of_counts);
@@ -113,6 +117,7 @@ void FakeProject::require_inputs(Course course) {
 }
 
 void FakeProject::reopen(Course course, const std::vector<job::Output>& standing) {
+  files::Publisher(*this, *this).remember_versions(directory.summary.contents);
   forget_outputs();
   setting.between("forgets what it has published");
   if (course == Course::from_the_start) {
@@ -160,6 +165,11 @@ void FakeProject::append(const std::string& entry) {
 void FakeProject::keep_first(std::size_t count) {
   directory.published.resize(count);
   setting.between("shortens the publisher's log");
+}
+
+void FakeProject::set_earlier_versions(const std::set<files::Version>& versions) {
+  directory.earlier_versions = versions;
+  setting.between("remembers what it has published");
 }
 
 std::optional<FakeProject::Look> FakeProject::look_at(const std::string& path) {

@@ -25,6 +25,7 @@ struct FakeCheckpoint {
   int restarts = 0;  // These two are as the directory had them.
   life::Values first;
   FakeProgram program;
+  FakeFiles stage;  // Only a restart point keeps that.
 };
 
 /// All but the facts.
@@ -36,11 +37,13 @@ struct FakeDirectory {
   job::Place frontier, synced_frontier;
   std::vector<std::string> published;
   std::vector<job::Output> standing;
+  std::set<files::Version> earlier_versions;
   FakeFiles attic;
   std::optional<std::string> attics_record;
   std::string name_of_counts;
   job::Summary summary;
   std::size_t lines_at_end = 0;
+  std::string word_of_departed;  // At the last finish.
   std::optional<FakeCheckpoint> restart_point;
 };
 
@@ -97,6 +100,7 @@ class FakeProject final : public life::Records,
 
   life::Frontier& frontier() override { return frontier_; }
   life::Attic& attic() override { return *this; }
+  files::Destinations& destinations() override { return *this; }
   files::PublishingLog& published() override { return *this; }
   life::Values first_values() override { return directory.first; }
   void set_first_values(const life::Values& values) override;
@@ -124,6 +128,12 @@ class FakeProject final : public life::Records,
   std::vector<std::string> read() override { return directory.published; }
   void append(const std::string& entry) override;
   void keep_first(std::size_t count) override;
+  files::Leftovers leftovers() override { return life::SavedOutputs::leftovers(*this, *this); }
+  bool take_back(const std::string& path, const files::Leftover& leftover) override {
+    return life::SavedOutputs::take_back(*this, path, leftover);
+  }
+  std::set<files::Version> earlier_versions() override { return directory.earlier_versions; }
+  void set_earlier_versions(const std::set<files::Version>& versions) override;
 
   bool has(const job::StagedFile& file) override { return outputs.stage.contains(file.name); }
   std::optional<Look> look_at(const std::string& path) override;
@@ -141,7 +151,6 @@ class FakeProject final : public life::Records,
   const std::shared_ptr<FakeShelf> shelf;
   const life::Book book{shelf};
   FakeDirectory directory;
-  std::string word_of_departed;  // At the last finish.
   FakeOutputs outputs;
   std::vector<FakeCheckpoint> stores;  // With the archive's. The latest is last.
 

@@ -21,7 +21,8 @@ FakeRun::End FakeRun::run(const life::Values& values) {
     saved_outputs_.emplace(project_, publisher_, frontier_);
   }
   pass_on_lines();
-  publisher_.hear(program_.list());
+  if (directory_.restart_point) project_.outputs.stage = directory_.restart_point->stage;
+  tell_publisher(program_.list());
 
   while (true) {
     make_due_changes();
@@ -101,10 +102,18 @@ void FakeRun::pass_on_writes(std::size_t first) {
     write.file.name = fmt::format("staged-{}", file.stamp);
     project_.outputs.stage[write.file.name] = file;
     shown_ = shown_.after({write.iteration + 1});
-    if (saved_outputs_) saved_outputs_->prepare_for(write, frontier_);
-    publisher_.hear({write});
-    if (is_on_one_machine_) publisher_.publish(files::Publisher::kAll);
+    tell_publisher({write});
   }
+}
+
+void FakeRun::tell_publisher(const std::vector<job::Output>& writes) {
+  if (!saved_outputs_) return publisher_.hear(writes);
+  for (const job::Output& write : writes) {
+    saved_outputs_->keep(write);
+    saved_outputs_->let_stand(write, frontier_);
+  }
+  publisher_.hear(writes);
+  publisher_.publish(files::Publisher::kAll);
 }
 
 void FakeRun::save() {
@@ -112,6 +121,7 @@ void FakeRun::save() {
   saved_ = {program_.iteration(), std::ssize(program_.lines())};
   if (saved_outputs_) {
     directory_.restart_point = checkpoint;
+    directory_.restart_point->stage = project_.outputs.stage;
     saved_outputs_->drop();
     saved_outputs_.emplace(project_, publisher_, frontier_);
   } else {
@@ -151,7 +161,9 @@ FakeRun::End FakeRun::end(End how) {
   if (saved_outputs_)
     saved_outputs_->record_end(how == End::failed ? std::optional(iteration) : std::nullopt);
   else if (how == End::failed)
-    life::publish_after_failure(publisher_, saved_.iterations, project_, frontier_);
+    life::publish_after_failure(publisher_, saved_.iterations, project_, frontier_,
+                                /*has_tunables=*/true);
+  historian_.end_early(program_.writes(), how == End::failed);
   return how;
 }
 

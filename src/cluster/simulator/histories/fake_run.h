@@ -23,6 +23,7 @@ class FakeRun {
   void make_due_changes();
   void pass_on_lines();
   void pass_on_writes(std::size_t first);
+  void tell_publisher(const std::vector<job::Output>& writes);
   void save();
   void take_new_changes();
   End end(End how);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/files/location.h"
+
 namespace tessel::simulator {
 
 void Historian::show_line(std::size_t number, std::uint64_t line) {
@@ -51,14 +53,17 @@ void Historian::succeed(const job::Changes& changes) {
     expected[write.file.path].datasets[write.dataset] = {write.number, value};
   for (const auto& [path, file] : expected)
     for (const auto& [dataset, version] : file.datasets)
-      if (project_.value_at(path, dataset) != version.value && !removed.contains(path) &&
-          !(may_pass_for_the_users && project_.word_of_departed.find(path) != std::string::npos))
+      if (project_.value_at(path, dataset) != version.value &&
+          !((may_pass_for_the_users || removed.contains(path)) && is_named(path)))
         throw BrokenRule("status 0 without a result, in " + path);
   for (const auto& [path, file] : project_.outputs.files) {
     for (const auto& [dataset, version] : file.datasets) {
       const bool is_expected = expected.contains(path) && expected[path].datasets.contains(dataset);
-      if (!is_expected && version.number > 0 && !excused_.contains(version.value))
+      if (is_expected || version.number == 0 || disowned_.contains(version.value)) continue;
+      if (!excused_.contains(version.value))
         throw BrokenRule("an output of another history stays, in " + path);
+      if (!is_named(files::to_string(files::Location{path, dataset})))
+        throw BrokenRule("an output of another history is not named, in " + path);
     }
   }
   known.results = expected;
@@ -66,11 +71,41 @@ void Historian::succeed(const job::Changes& changes) {
   removed.clear();
 }
 
-void Historian::excuse_outputs() {
+std::set<std::uint64_t> Historian::values_of_outputs() const {
+  std::set<std::uint64_t> values;
   for (const FakeFiles* files :
        {&project_.outputs.files, &project_.outputs.stage, &project_.directory.attic})
     for (const auto& [path, file] : *files)
-      for (const auto& [dataset, version] : file.datasets) excused_.insert(version.value);
+      for (const auto& [dataset, version] : file.datasets) values.insert(version.value);
+  return values;
+}
+
+bool Historian::is_named(const std::string& name) const {
+  const std::string& word = project_.directory.word_of_departed;
+  return word.find(name) != std::string::npos || word.find(" more") != std::string::npos;
+}
+
+void Historian::forget_file(const std::string& path) {
+  known.left_by_failure.erase(path);
+  if (known.results.erase(path) > 0) known.is_finished = false;
+}
+
+void Historian::expect_files_of_failure() const {
+  const FakeFiles& files = project_.outputs.files;
+  for (const auto& [path, file] : known.left_by_failure)
+    for (const auto& [dataset, version] : file.datasets)
+      if (project_.value_at(path, dataset) == 0 ||
+          files.at(path).datasets.at(dataset).number < version.number)
+        throw BrokenRule("a retry took back what it has not made again, in " + path);
+}
+
+void Historian::end_early(const std::vector<FakeProgram::Write>& writes, bool has_failed) {
+  expect_files_of_failure();
+  known.left_by_failure.clear();
+  if (!has_failed || life::has_unapplied_change(project_.book)) return;
+  for (const auto& [write, value] : writes)
+    if (project_.value_at(write.file.path, write.dataset) == value)
+      known.left_by_failure[write.file.path].datasets[write.dataset] = {write.number, value};
 }
 
 }  // namespace tessel::simulator

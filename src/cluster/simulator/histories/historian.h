@@ -23,8 +23,15 @@ class Historian {
   void let_stand(std::size_t lines) { known.lines.resize(std::min(known.lines.size(), lines)); }
   /// A command has ended with status 0.
   void succeed(const job::Changes& changes);
-  /// All the outputs that are there now may stay, whichever history they are of.
-  void excuse_outputs();
+  /// A run has failed, or has been stopped, after those writes.
+  void end_early(const std::vector<FakeProgram::Write>& writes, bool has_failed);
+  void expect_files_of_failure() const;
+  /// The user has removed it.
+  void forget_file(const std::string& path);
+  /// The job need not know of the outputs that are there now.
+  void disown_outputs() { disowned_.merge(values_of_outputs()); }
+  /// They may stay, whichever history they are of, if the job names them at its end.
+  void excuse_outputs() { excused_.merge(values_of_outputs()); }
   /// So may one that followed a run's last iteration, if the next does not write it again.
   void excuse(std::uint64_t value) { excused_.insert(value); }
 
@@ -36,15 +43,19 @@ class Historian {
     std::optional<int> first_trips;    // If that limit was changed when the job had finished.
     FakeFiles results;                 // Of the last success, while no change has followed.
     bool is_finished = false;          // No worker has started since that.
+    FakeFiles left_by_failure;         // Of the last run, while no change has followed.
   } known;
-  std::set<std::string> removed;  // By the user, while the job may have been unfinished.
+  std::set<std::string> removed;  // By the user, before the job had finished. It must name them.
   /// Outputs have been restored in a way that no count shows. A job need then only name those it
   /// lacks.
   bool may_pass_for_the_users = false;
 
  private:
+  std::set<std::uint64_t> values_of_outputs() const;
+  bool is_named(const std::string& name) const;
+
   const FakeProject& project_;
-  std::set<std::uint64_t> excused_;  // By their values.
+  std::set<std::uint64_t> excused_, disowned_;  // By their values.
 };
 
 }  // namespace tessel::simulator

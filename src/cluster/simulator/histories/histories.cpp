@@ -23,7 +23,6 @@ class Story {
       while (chance_.one_in(3)) meddle();
     }
     for (int tries = 0; !give_command({{"fails_at", "-1"}}, /*is_calm=*/true); ++tries) {
-      if (tries == 100 && may_be_beyond_mending_) return;
       if (tries == 100) throw BrokenRule("the job did not finish");
     }
   }
@@ -67,6 +66,7 @@ class Story {
       if (name == "first") known.first_trips.reset();
       known.results.clear();
       known.is_finished = false;
+      known.left_by_failure.clear();
     }
   }
 
@@ -84,6 +84,7 @@ class Story {
       const bool cuts_power = chance_.one_in(2);
       note(cuts_power ? "POWER CUT" : "KILLED");
       if (cuts_power) project_.cut_power();
+      historian_.known.left_by_failure.clear();
     }
     is_calm_ = true;
     // The checkpoint may yet bring back a change to a value that the directory had already.
@@ -99,6 +100,7 @@ class Story {
         !project_.directory.restart_point) {
       std::vector<job::Output> standing = project_.directory.standing;
       std::erase_if(standing, [&](const job::Output& write) { return !project_.holds(write); });
+      files::Publisher(project_, project_).remember_versions();
       project_.forget_outputs();
       project_.directory.standing = standing;
     }
@@ -118,11 +120,13 @@ class Story {
     const life::JobState facts = project_.book.state();
     const job::Changes changes = life::changes_in(project_.book);
     const FakeDirectory before = project_.directory;
+    const FakeFiles files = project_.outputs.files;
     if (facts.finish || facts.repeated || (is_on_one_machine() && !project_.has_restart_point()))
       expect_rerun(values, changes);
     try {
       const life::Command command{values, FakeProgram::limits(), is_on_one_machine()};
       const life::Course course = life::take_up(project_.book, project_, command).course;
+      historian_.expect_files_of_failure();
       for (const auto& [name, value] : values) historian_.known.values[name] = value;
       if (facts.finish &&
           life::new_values(values, life::latest_values(before.first, changes)).contains("first"))
@@ -134,6 +138,9 @@ class Story {
       if (life::changes_in(project_.book) != changes || now.first != before.first ||
           now.restarts != before.restarts || now.synced_lines < before.synced_lines)
         throw BrokenRule("a command that was refused changed the job");
+      // First of all a command publishes what an earlier one could not.
+      if (project_.outputs.files != files && facts.outputs != life::JobState::Outputs::waiting)
+        throw BrokenRule("a command that was refused changed an output");
       if (now.attics_record && !backups_.empty())
         remove("out/all.h5");
       else if (project_.has_first_model())
@@ -185,7 +192,9 @@ class Story {
   void lose_checkpoints() {
     std::vector<FakeCheckpoint>& stores = project_.stores;
     stores.erase(stores.begin() + chance_.below(stores.size() + 1), stores.end());
-    project_.directory.restart_point.reset();
+    // Without its point a job forgets what it has published.
+    if (std::exchange(project_.directory.restart_point, {}))
+      historian_.known.left_by_failure.clear();
     historian_.known.saved = 0;
     note(fmt::format("KEEPS ONLY {} CHECKPOINTS", stores.size()));
   }
@@ -199,13 +208,17 @@ class Story {
   void remove(const std::string& path) {
     note("REMOVES " + path);
     project_.outputs.files.erase(path);
-    historian_.removed.insert(path);
+    const life::JobState facts = project_.book.state();
+    if (!facts.finish || facts.outputs == life::JobState::Outputs::waiting)
+      historian_.removed.insert(path);
+    historian_.forget_file(path);
     ever_removed_.insert(path);
   }
 
   void restore(const Backup& backup) {
     const int parts = 1 + chance_.below(7);
     restored_ |= parts;
+    historian_.known.left_by_failure.clear();
     if ((parts & kDirectory) != 0) {
       note(fmt::format("RESTORES THE DIRECTORY of backup {}", &backup - backups_.data()));
       project_.shelf->files() = backup.facts;
@@ -227,20 +240,18 @@ class Story {
     const bool are_parted = ((parts & kDirectory) != 0) != ((parts & kOutputs) != 0);
     const std::vector<std::string>& then = backup.directory.published;
     std::vector<std::string> now = project_.directory.published;
-    if (const auto record = decode_sealed<life::SavedOutputs::Record>(
-            project_.directory.attics_record.value_or("")))
-      now.resize(std::min<std::size_t>(now.size(),
-                                       record->logged_entries));  // The rest will be taken back.
+    using Record = life::SavedOutputs::Record;
+    const auto record = decode_sealed<Record>(project_.directory.attics_record.value_or(""));
+    if (record && record->save)  // The rest will be taken back.
+      now.resize(std::min<std::size_t>(now.size(), record->save->logged_entries));
     const bool is_behind = !then.empty() && !now.empty() && then.front() == now.front() &&
                            std::ranges::count(then, now.back()) == 0;
     historian_.may_pass_for_the_users |=
         are_parted && ((restored_ & kDirectory) != 0 || !is_behind ||
                        !backup.outputs.counts.contains(project_.directory.name_of_counts));
-    if (!are_parted) return;
     // Nothing says that the files which only one of the two knows are the job's, and not its
     // user's.
-    historian_.excuse_outputs();
-    may_be_beyond_mending_ |= project_.directory.attics_record.has_value();
+    if (are_parted) historian_.disown_outputs();
   }
 
   Clock chance_;
@@ -259,8 +270,6 @@ class Story {
   std::vector<Backup> backups_;
   std::set<std::string> ever_removed_;
   int restored_ = 0;
-  bool may_be_beyond_mending_ =
-      false;  // What it wrote as it failed may be in a file that others have changed.
 };
 
 }  // namespace
