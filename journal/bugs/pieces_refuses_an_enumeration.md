@@ -1,11 +1,13 @@
-# `--pieces` refuses an enumeration
+# `--pieces` refused an enumeration
 
 **Found by.** A check of a fix.
 
-**Showed.** Fitting integers of over 1 MB are refused after the work. 0.2.0 wrote them, and lost the names.
+**Showed.** Fitting integers of over 1 MB were refused after the work. 0.2.0 wrote them, and lost the names. A resizable dataset became fixed.
 
-**Cause.** A virtual dataset cannot keep the type, and workers choose pieces without looking at the old file. A resizable dataset likewise becomes fixed.
+**Cause.** A virtual dataset cannot keep the type, and workers chose pieces without looking at the old file.
 
-**Not yet fixed.** Only the message was corrected.
+**Fix.** Rank 0 looks, and such a dataset is written whole. If it can neither see nor borrow the old file, the publisher still refuses an enumeration and changes nothing, and a resizable dataset becomes fixed: the pieces are then on other machines.
 
-**Test.** An expected failure in `tests/files/test_limits_of_formats.py`.
+**Cost.** One more look at the old file for each write in pieces.
+
+**Test.** `test_an_enumeration_and_a_dataset_that_can_grow_are_written_whole_in_spite_of_pieces` in `tests/files/test_updates_in_place.py`.

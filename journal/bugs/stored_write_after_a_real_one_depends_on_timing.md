@@ -1,11 +1,13 @@
-# Stored numbers that follow real ones depend on what was published
+# Integers that followed real numbers depended on what was published
 
 **Found by.** A check of a fix.
 
-**Showed.** A program writes real numbers to a scaled variable, and then integers with `,stored`. The variable keeps its scale in one way of running, and not in another.
+**Showed.** A program wrote real numbers to a scaled variable, and then integers with `,stored`. The variable kept its scale in one way of running, and not in another. Without that option, the integers were refused or not, and kept a fill value or not.
 
-**Cause.** Real numbers remove the scale when they are merged, and a write that is superseded may never be.
+**Cause.** Real numbers remove the scale and the marks when they are merged, and a write that is superseded may never be.
 
-**Not yet fixed.** Nothing was tried, for lack of time. The table of writes could refuse the second write.
+**Fix.** A draft is told of the job's last write to its place. Integers that follow real numbers say so in their placement, and are merged as if those had been. Refusing them was the other option, but would have broken programs whose variable has no scale.
 
-**Test.** An expected failure in `tests/files/test_updates_in_place.py`.
+**Cost.** One more field in a placement, which older ones may lack.
+
+**Test.** `test_integers_after_real_numbers_mean_the_same_however_the_program_runs` in `tests/files/test_updates_in_place.py`.

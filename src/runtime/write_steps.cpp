@@ -133,8 +133,13 @@ bool goes_in_pieces(Worker& worker, const files::Location& location, const Insta
       files::is_netcdf(location) || instance.is_sparse() || has_boolean(declared.element) ||
       instance.region.size() <= kLeastBytes / std::max<std::int64_t>(1, size_of(declared.element)))
     return false;
-  // A staged file could not be read back, since it names its pieces from its destination.
-  if (ask_rank_0(worker, [&] { return worker.written.current().is_kept; })) return false;
+  const auto must_be_whole = [&] {
+    const job::Output& write = worker.written.current();
+    // A staged file could not be read back, since it names its pieces from its destination.
+    return write.is_kept || files::would_lose_by_pieces(
+                                worker.written.table().with_loan({write.file.path, write.dataset}));
+  };
+  if (ask_rank_0(worker, must_be_whole)) return false;
   return !worker.host.saves() || !may_iterate_again(worker) || all_share_the_stage(worker);
 }
 

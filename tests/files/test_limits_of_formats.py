@@ -72,10 +72,3 @@ def test_a_matrix_of_mostly_negative_zeros_reads_back_from_a_list_of_entries(tes
     np.save(tmp_path / "a.npy", -np.eye(4))
     tessel("run", tessel.write('input a: [0..4, 0..4] f64\nwrite a to "b.npz"\nread a from "b.npz"\noutput c = a'), "--interpret")
     assert np.signbit(np.load(tmp_path / "c.npy")).all()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pieces_refuses_an_enumeration")
-def test_an_enumeration_is_written_whole_in_spite_of_pieces(tessel, tmp_path):
-    with h5py.File(tmp_path / "m.h5", "w") as file:
-        file.create_dataset("a", (200000,), h5py.enum_dtype({"sand": 0, "salt": 1}, "i1"))
-    tessel("run", tessel.write('var a: [0..200000] int = 1\nwrite a to "m.h5"'), "-n", 2, "--pieces")

@@ -386,14 +386,49 @@ def test_a_finished_job_knows_its_datasets_as_they_are_merged(tessel, tmp_path, 
             assert file["v"][:].tolist() == [1, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stored_write_after_a_real_one_depends_on_timing.md")
-def test_stored_numbers_after_real_ones_mean_the_same_however_the_program_runs(tessel, tmp_path):
-    program = tessel.write('write 1.0 to "m.nc:v"\nwrite 3 to "m.nc:v,stored"\ninput v: [0..1] f64 from "m.nc"\nprint v[0]')
-    seen = set()
-    for way in ["--interpret"], ["-n", 1]:
-        variable_in(tmp_path / "m.nc", "i2", [1], scale_factor=0.5)
-        seen.add(tessel("run", program, *way).stdout)
-    assert len(seen) == 1
+@WAYS
+@pytest.mark.parametrize("start", ["", 'input old: [0..1] f64 from "m.nc:v"\nassert old[0] > 0\n'], ids=["unread", "read"])
+def test_integers_after_real_numbers_mean_the_same_however_the_program_runs(tessel, tmp_path, way, start):
+    variable_in(tmp_path / "m.nc", "i2", [1], scale_factor=0.5)
+    variable_in(tmp_path / "n.nc", "i2", [1], scale_factor=0.5, fill=3)
+    writes = "".join(f'write 1.0 to "{name}.nc:v"\nfor k in 2..4 {{ write k to "{name}.nc:v{option}" }}\ninput {name}: [0..1] f64 from "{name}.nc:v"\n'
+                     for name, option in [("m", ",stored"), ("n", "")])
+    assert tessel("run", tessel.write(start + writes + "print m[0], n[0]"), *way).stdout == "3 3\n"
+    for name in "mn":
+        with netCDF4.Dataset(tmp_path / f"{name}.nc") as file:
+            assert file["v"][:].tolist() == [3]
+
+
+@WAYS
+def test_later_writes_keep_the_headers_of_tessels_own_segy_files(tessel, tmp_path, way):
+    put(f"{tmp_path}/a.sgy:dt=500", np.ones((2, 3, 4)))
+    segyio.tools.from_array(str(tmp_path / "c.sgy"), np.ones((2, 3, 4), "f4"))
+    put(f"{tmp_path}/d.sgy:dt=500", np.ones((2, 3, 4)))
+    tessel("run", tessel.write("""input traces: [0..?, 0..?] f32 from "a.sgy"
+        var cube: [0..2, 0..3, 0..4] f32
+        region Grid = [0..2, 0..2]
+        input grids: [0..6, Grid] f32 from "d.sgy"
+        write cube to "b.sgy:dt=500"
+        write cube to "c.sgy:dt=500"
+        write 2 * traces to "a.sgy"
+        write 2 * traces to "b.sgy"
+        write 2 * traces to "c.sgy"
+        write 2 * grids to "d.sgy" """), *way)
+    for name in "abcd":
+        path = tmp_path / f"{name}.sgy"
+        assert np.array_equal(segyio.tools.cube(str(path)), np.full((2, 3, 4), 2)) and intervals(path) == {500}, name
+
+
+@pytest.mark.parametrize("way", ["-n", "--simulate-machines"])
+def test_an_enumeration_and_a_dataset_that_can_grow_are_written_whole_in_spite_of_pieces(tessel, tmp_path, way):
+    with h5py.File(tmp_path / "m.h5", "w") as file:
+        file.create_dataset("facies", (200000,), h5py.enum_dtype({"sand": 0, "salt": 1}, "i1"))
+        file.create_dataset("log", (5,), "i8", maxshape=(None,))
+        file["plain"] = [1]
+    tessel("run", tessel.write('var a: [0..200000] int = 1\nfor name in ["facies", "log", "plain", "new"] { write a to "m.h5:{name}" }'), way, 2, "--pieces")
+    with h5py.File(tmp_path / "m.h5") as file:
+        assert h5py.check_enum_dtype(file["facies"].dtype) and file["log"].maxshape == (None,) and file["plain"].is_virtual and file["new"].is_virtual
+        assert all(file[name][:].sum() == 200000 for name in ["facies", "log", "plain", "new"])
 
 
 @pytest.mark.parametrize("way", ["-n", "--simulate-machines"])

@@ -1,6 +1,7 @@
 """A resident job takes its options and finds its files as `tessel run` does."""
 import os
 
+import h5py
 import numpy as np
 import pytest
 from test_given_values import in_own_folder, package  # noqa: F401
@@ -28,3 +29,15 @@ def test_a_nan_is_trapped():
         assert job.roots(np.ones(4)) == 4
         with pytest.raises(package.Mistake, match="NaN"):
             job.roots(-np.ones(4))
+
+
+def test_a_dataset_that_the_caller_deletes_is_forgotten():
+    with h5py.File("m.h5", "w") as file:
+        file["t"] = np.arange(6.0)
+    with package.Job('var t: [0..2] f64\nfn get() { read t from "m.h5:t" at 1 }\nfn put() { write t to "m.h5:t" }', processes=1) as job:
+        job.get()
+        with h5py.File("m.h5", "r+") as file:
+            del file["t"]
+        job.put()
+    with h5py.File("m.h5") as file:
+        assert file["t"][:].tolist() == [1, 2]

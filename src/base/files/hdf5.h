@@ -41,15 +41,19 @@ std::vector<std::string> aliases_among(const Location& location, std::vector<std
 /// packed elements lie, in row-major order. So the serial library is enough for any number of
 /// processes to write at once. With `pieces`, the dataset is a virtual one of those instead.
 /// `placement`, if given, gets a description of the dataset that does not depend on its values.
+/// `earlier` is as in DraftOptions.
 std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array,
-                        const std::vector<Piece>& pieces, std::string* placement);
+                        const std::vector<Piece>& pieces, std::string* placement,
+                        const std::string& earlier);
 
 /// Gives such a draft, once it is filled, the marks for missing values that its dataset will have
 /// in the file `old`. So it reads as the published file will.
-void mark_as_if_merged(const std::string& draft, std::int64_t offset, const Location& output,
-                       const Declared& array, const Location& old);
+void mark_as_if_merged(const std::string& draft, const std::string& placement, const Location& old);
 /// Whether those marks depend on the values, so that room cannot be made without them.
 bool is_marked_by_its_values(const std::string& placement);
+
+/// Whether the dataset there is an enumeration, or can grow, as no dataset of pieces is or can.
+bool would_lose_by_pieces(const Location& old);
 
 /// The shape that a NetCDF variable will have once the datasets of those names and shapes are in
 /// its file. Empty unless they make one of its dimensions longer.

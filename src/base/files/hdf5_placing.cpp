@@ -195,7 +195,8 @@ class Placing {
   bool holds_codes(hid_t old) const {
     const Hdf5Id type(hdf5().H5Dget_type(old));
     return names_its_values(type) ||
-           (request_.is_stored && request_.is_netcdf && hdf5().H5Tget_class(type) == H5T_INTEGER &&
+           (request_.is_stored && !request_.follows_reals && request_.is_netcdf &&
+            hdf5().H5Tget_class(type) == H5T_INTEGER &&
             packing_of(old).value_or(NetcdfPacking()).is_scaled());
   }
 
@@ -408,11 +409,21 @@ void mark_like(const PlaceDataset& draft, const std::string& old_path) {
   Hdf5Id file = open_for_adding(draft.draft);
   if (const std::optional<Hdf5Id> dataset = find_dataset(file, draft.name)) {
     prepare_for_values(*dataset, *old, draft, packed_type(draft.item));
-    if (draft.is_stored && packing_of(*old).value_or(NetcdfPacking()).is_single)
+    if (draft.is_stored && !draft.follows_reals &&
+        packing_of(*old).value_or(NetcdfPacking()).is_single)
       write_text(*dataset, kUnpacksAsSingle, "true");
     if (is_made_as_netcdf(*old)) write_text(file, "_NCProperties", "version=2");
   }
   hdf5_check(hdf5().H5Fclose(file.release()), "to write the file");
+}
+
+bool is_more_than_values(const Location& old) {
+  hdf5_gate::admit(old.path);
+  const Hdf5Id file(hdf5().H5Fopen(old.path.c_str(), kHdf5ReadOnly, hdf5_file_access()));
+  const std::optional<Hdf5Id> dataset = find_dataset(file, stored_name(file, old.dataset));
+  return dataset &&
+         (names_its_values(Hdf5Id(hdf5().H5Dget_type(*dataset))) ||
+          std::ranges::count(limits_of(Hdf5Id(hdf5().H5Dget_space(*dataset))), H5S_UNLIMITED) > 0);
 }
 
 std::optional<std::int64_t> place_dataset(PlaceDataset request) {

@@ -17,4 +17,7 @@ void visit_values(const PlaceDataset& request,
 /// As `mark_as_if_merged` in hdf5.h.
 void mark_like(const PlaceDataset& draft, const std::string& old_path);
 
+/// As `would_lose_by_pieces` there.
+bool is_more_than_values(const Location& old);
+
 }  // namespace tessel::files

@@ -66,10 +66,15 @@ struct PlaceDataset {
   std::string values;
   std::int64_t values_offset = 0;
   bool is_stored = false;  // As `Location::wants_stored`.
+  /// These are integers, and the job has written real numbers there before. Those may never be
+  /// merged, but have removed a variable's scale and marks all the same.
+  bool follows_reals = false;
 
   void serialize(auto& archive) {
     archive(draft, name, is_netcdf, item, shape, pieces, values, values_offset);
-    if (!has_ended(archive)) archive(is_stored);  // A job of 0.2.0 lists placements without it.
+    // A job of 0.2.0 lists placements without these.
+    if (!has_ended(archive)) archive(is_stored);
+    if (!has_ended(archive)) archive(follows_reals);
   }
 };
 
@@ -78,6 +83,12 @@ struct MarkAsIfMerged {
   PlaceDataset draft;
   OpenDataset old;
   TESSEL_FIELDS(draft, old)
+};
+
+/// Gives the answer of `would_lose_by_pieces`.
+struct WeighPieces {
+  OpenDataset old;
+  TESSEL_FIELDS(old)
 };
 
 /// Gives the shape of `grown_shape`.
@@ -102,7 +113,7 @@ struct FindMatlabVariable {
 
 using Hdf5Request =
     std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases, PlaceDataset,
-                 FindMatlabVariable, MarkAsIfMerged, FindGrowth, FindAnyGrowth>;
+                 FindMatlabVariable, MarkAsIfMerged, WeighPieces, FindGrowth, FindAnyGrowth>;
 
 /// Answers the library's question about a borrowed file. As pread, it stops at the file's end.
 std::string read_borrowed(const std::shared_ptr<Loan>& loan, std::string_view question);

@@ -52,6 +52,10 @@ class Server {
     mark_like(mark.draft, mark.old.location.path);
     return encoding::encode(true);
   }
+  std::string operator()(const WeighPieces& weigh) {
+    borrow_if_lent(weigh.old);
+    return encoding::encode(is_more_than_values(weigh.old.location));
+  }
   std::string operator()(const FindGrowth& find) {
     borrow_if_lent(find.where);
     return encoding::encode(shape_after(find.where.location, find.writes));

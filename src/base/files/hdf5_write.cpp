@@ -26,21 +26,24 @@ std::string dataset_to_write(const Location& output, const Declared& array) {
 }
 
 std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array,
-                        const std::vector<Piece>& pieces, std::string* placement) {
+                        const std::vector<Piece>& pieces, std::string* placement,
+                        const std::string& earlier) {
   PlaceDataset request = request_for(draft, output, array);
   request.pieces = pieces;
+  if (const auto before = encoding::decode<PlaceDataset>(earlier))
+    request.follows_reals =
+        request.item.is_integer() && (before->item.is_float() || before->follows_reals);
   request.values_offset = Hdf5Process().ask_for<std::optional<std::int64_t>>(request).value();
   request.draft.clear();
   if (placement) *placement = encoding::encode(request);
   return request.values_offset;
 }
 
-void mark_as_if_merged(const std::string& draft, std::int64_t offset, const Location& output,
-                       const Declared& array, const Location& old) try {
-  MarkAsIfMerged request{request_for(draft, output, array), {old}};
+void mark_as_if_merged(const std::string& draft, const std::string& placement,
+                       const Location& old) try {
+  MarkAsIfMerged request{encoding::decode<PlaceDataset>(placement).value(), {old}};
   if (!request.draft.item.is_integer()) return;
-  request.draft.values = draft;
-  request.draft.values_offset = offset;
+  request.draft.draft = request.draft.values = draft;
   if (old.loan) request.old.borrowed_bytes = old.loan->size();
   Hdf5Process(std::bind_front(read_borrowed, old.loan)).ask(request);
 } catch (const Malformed&) {
@@ -52,6 +55,15 @@ bool would_lengthen_a_dimension(const std::string& file, std::map<std::string, S
          Hdf5Process().ask_for<bool>(FindAnyGrowth{file, std::move(writes)});
 } catch (const Malformed&) {
   return false;  // Whoever adds to it will say what is wrong.
+}
+
+bool would_lose_by_pieces(const Location& old) try {
+  if (!old.loan && !status_if_present(old.path)) return false;
+  WeighPieces request{{old}};
+  if (old.loan) request.old.borrowed_bytes = old.loan->size();
+  return Hdf5Process(std::bind_front(read_borrowed, old.loan)).ask_for<bool>(request);
+} catch (const Malformed&) {
+  return false;  // The publisher will say what is wrong.
 }
 
 Shape grown_shape(const Location& variable, std::map<std::string, Shape> writes) try {

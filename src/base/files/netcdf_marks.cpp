@@ -105,7 +105,8 @@ void prepare_for_values(hid_t variable, hid_t old, const PlaceDataset& request, 
     throw Malformed(fmt::format(
         "NetCDF could not read {} if it held anything but real numbers. Choose another name",
         name));
-  const std::optional<NetcdfPacking> packing = packing_of(old);
+  const std::optional<NetcdfPacking> packing =
+      request.follows_reals ? std::nullopt : packing_of(old);
   if (packing && is_integer && packing->is_scaled() && !request.is_stored)
     throw Malformed(fmt::format(
         "{} has a scale_factor or an add_offset, so integers could be its values or its stored "
@@ -121,7 +122,7 @@ void prepare_for_values(hid_t variable, hid_t old, const PlaceDataset& request, 
     marks["_FillValue"] = {NAN};
   std::vector<Hdf5Attribute> scale;
   for (const char* attribute : {"scale_factor", "add_offset"})
-    if (request.is_stored && has_attribute(old, attribute))
+    if (packing && request.is_stored && has_attribute(old, attribute))
       scale.push_back(read_attribute(old, attribute));
   for (const char* attribute : kPackingAttributes)
     set_numbers(variable, attribute, type, marks[attribute]);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/encoding.h"
 #include "base/errors.h"
 #include "base/files/matching.h"
 #include "base/files/raw.h"
@@ -76,6 +77,12 @@ struct Title {
   bool is_nominal = false;
 };
 
+struct PlainForm {
+  Shape shape;
+  int interval = 0;
+  TESSEL_FIELDS(shape, interval)
+};
+
 /// `byte` counts from 1.
 void set_short(char* header, int byte, int value, bool big_endian) {
   header[byte - big_endian] = char(value >> 8);
@@ -123,7 +130,8 @@ SegyWriter::SegyWriter(const Declared& array, const std::string& option)
       format_(array.element.is_float() ? SEGY_IEEE_FLOAT_4_BYTE : SEGY_SIGNED_INTEGER_4_BYTE),
       interval_(interval_in(option)),
       samples_(array.shape.back()),
-      traces_(volume(array.shape) / samples_) {}
+      traces_(volume(array.shape) / samples_),
+      geometry_(array.shape) {}
 
 std::int64_t SegyWriter::trace_offset(std::int64_t trace) const {
   return kHeaderBytes + trace * (SEGY_TRACE_HEADER_SIZE + 4 * samples_);
@@ -131,7 +139,7 @@ std::int64_t SegyWriter::trace_offset(std::int64_t trace) const {
 
 std::string SegyWriter::text_header() const {
   std::string text =
-      fmt::format("C 1 {:76}C 2 {:76}", std::string(kTitle) + to_string(array_.shape), kLegend);
+      fmt::format("C 1 {:76}C 2 {:76}", std::string(kTitle) + to_string(geometry_), kLegend);
   for (int line = 3; line <= 40; ++line) text += fmt::format("C{:2} {:76}", line, "");
   return text;
 }
@@ -147,7 +155,7 @@ std::string SegyWriter::binary_header() const {
 }
 
 std::string SegyWriter::trace_header(std::int64_t trace) const {
-  Shape cube(array_.shape.begin(), array_.shape.end() - 1);
+  Shape cube(geometry_.begin(), geometry_.end() - 1);
   if (cube.size() < 2) cube = {1, traces_};
   cube.resize(3, 1);
   std::string header(SEGY_TRACE_HEADER_SIZE, '\0');
@@ -221,11 +229,29 @@ bool SegyWriter::has_others_headers(const InputFile& file) {
   return false;
 }
 
-bool SegyWriter::keeps_headers_of(const InputFile& old) const {
-  if (has_others_headers(old)) return true;
-  if (interval_ != 0 || old.size() != trace_offset(traces_)) return false;
-  const Title title(old);
-  return title.shape == array_.shape && title.interval != 0 && !title.is_nominal;
+std::string SegyWriter::plain_form_of(const InputFile& file) {
+  if (file.size() < kHeaderBytes + SEGY_TRACE_HEADER_SIZE) return "";
+  const Title title(file);
+  return title.is_nominal ? "" : encoding::encode(PlainForm{title.shape, title.interval});
+}
+
+std::string SegyWriter::inherit(const std::string& form) {
+  const PlainForm old = encoding::decode<PlainForm>(form).value_or(PlainForm());
+  const bool has_its_traces = geometry_.size() == 2 && old.shape.size() > 2 &&
+                              old.shape.back() == samples_ &&
+                              volume(old.shape) == volume(geometry_);
+  if (has_its_traces || old.shape == geometry_) {
+    has_inherited_ = has_its_traces || (interval_ == 0 && old.interval != 0);
+    geometry_ = old.shape;
+    if (interval_ == 0) interval_ = old.interval;
+  }
+  return encoding::encode(PlainForm{geometry_, interval_});
+}
+
+void SegyWriter::restate(const FileDescriptor& draft) const {
+  if (!has_inherited_) return;
+  start(draft);
+  write_trace_headers(draft, {});
 }
 
 void SegyWriter::copy_under_headers(const FileDescriptor& draft, const InputFile& old,

@@ -21,8 +21,13 @@ class SegyWriter {
 
   /// Whether it is SEG-Y whose headers are not plain.
   static bool has_others_headers(const InputFile& file);
-  /// Also if they are plain, and state the sample interval of an array of this shape.
-  bool keeps_headers_of(const InputFile& old) const;
+  /// What a file's plain headers say, for `inherit`. Empty if 0.2.0 made up its interval.
+  static std::string plain_form_of(const InputFile& file);
+  /// If that describes this array's traces, takes over their line numbers, and their interval
+  /// unless one is given. Returns what its own headers now say.
+  std::string inherit(const std::string& form);
+  /// Brings a finished draft's headers up to date with that.
+  void restate(const FileDescriptor& draft) const;
   /// Of `old`, only the samples and their format change. Throws Malformed unless the array
   /// could be read from it, with the line numbers at the standard's bytes or at a reading's.
   void copy_under_headers(const FileDescriptor& draft, const InputFile& old,
@@ -37,6 +42,8 @@ class SegyWriter {
   const Declared& array_;
   int format_, interval_;  // In microseconds. 0 is unknown.
   std::int64_t samples_, traces_;
+  Shape geometry_;  // The array's shape, or that of the cube whose traces it has.
+  bool has_inherited_ = false;
 };
 
 }  // namespace tessel::files

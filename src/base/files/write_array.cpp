@@ -48,6 +48,7 @@ void HeldWrites::write(const Location& location, const Declared& array, DraftOpt
   options.durability = Durability::cached;
   options.old = Location{location.path};
   options.placement = &write.placement;
+  if (earlier.contains(write.dataset)) options.earlier = earlier.at(write.dataset).placement;
   Draft draft(location, array, options);
   fill(draft.address());
   draft.publish();

@@ -57,6 +57,15 @@ bool WriteTable::add(const std::string& path, const Intake& intake) {
   return true;
 }
 
+void WriteTable::forget_intakes_if_gone(const Location& output) {
+  auto& read = files_[entry_of_(output.path)].read;
+  const std::string part = part_written(output);
+  if (!is_there(output.path))
+    read.clear();
+  else if (!part.empty() && read.contains(part) && dataset_found_at({output.path, part}).empty())
+    read.erase(part);
+}
+
 void WriteTable::forget_intakes_unlike(const std::string& path, const Intake& fresh) {
   std::erase_if(files_[entry_of_(path)].read[fresh.dataset], [&](const Intake& old) {
     return old.fields != fresh.fields || (old.options == fresh.options &&

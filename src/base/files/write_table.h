@@ -65,7 +65,8 @@ class WriteTable {
   /// Returns whether the table has changed.
   bool add(const std::string& path, const Intake& intake);
   bool is_input(const std::string& path) const;  // The program has read the user's values there.
-  void forget_intakes(const std::string& path) { files_[entry_of_(path)].read.clear(); }
+  /// Those of a file or dataset that somebody has removed.
+  void forget_intakes_if_gone(const Location& output);
   /// Only those of its dataset that found other rows or fields than this one.
   void forget_intakes_unlike(const std::string& path, const Intake& fresh);
   void clear() { files_.clear(); }

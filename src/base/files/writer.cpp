@@ -54,7 +54,7 @@ TemporaryOptions temporary_options(const Location& location, const DraftOptions&
 
 /// Returns where the elements start.
 std::int64_t start_file(const Temporary& draft, const Location& location, const Declared& array,
-                        const DraftOptions& options) {
+                        const DraftOptions& options, std::string& placement) {
   const Format format = format_of(location);
   if (lists_entries(format)) {
     SparseDraft(array, options.entries).start(draft.file());
@@ -66,7 +66,7 @@ std::int64_t start_file(const Temporary& draft, const Location& location, const 
     throw Malformed(fmt::format("the shape {} is too large for a dense file. Write .npz or .mtx",
                                 to_string(array.shape)));
   if (format == Format::hdf5)
-    return start_hdf5(draft.path(), location, array, options.pieces, options.placement);
+    return start_hdf5(draft.path(), location, array, options.pieces, &placement, options.earlier);
   if (format == Format::raw || format == Format::table) {
     draft.file().resize(bytes);
     return 0;
@@ -96,8 +96,9 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
     if (options_.old) expect_no_other_arrays(location_, *options_.old);
     array_.element = expect_whole_update(location_, array_, options_.intakes);
     file_ = std::make_unique<Temporary>(options_.instead, temporary_options(location_, options_));
-    address_.data_offset = start_file(*file_, location_, array_, options_);
+    address_.data_offset = start_file(*file_, location_, array_, options_, placement_);
   });
+  if (options_.placement && !placement_.empty()) *options_.placement = placement_;
   address_.kernel = kernel_id();
   address_.entries = options_.entries;
   file_->path().copy(address_.path, sizeof address_.path - 1);
@@ -107,31 +108,40 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
 
 Draft::~Draft() = default;
 
-/// False if the draft is still to be published.
-bool Draft::publish_with_old_contents() {
-  const Format format = format_of(location_);
-  const bool is_marked = format == Format::hdf5 && options_.is_read_back;
-  if (!options_.old || (format != Format::segy && !is_marked)) return false;
-  const std::optional<InputFile> old = open_old(*options_.old);
-  if (old && is_marked)
-    mark_as_if_merged(file_->path(), address_.data_offset, location_, array_, *options_.old);
-  if (!old || is_marked) return false;
-  const SegyWriter segy(array_, location_.dataset);
-  if (!segy.keeps_headers_of(*old)) return false;
+void Draft::publish_segy() {
+  const std::optional<InputFile> old = options_.old ? open_old(*options_.old) : std::nullopt;
+  const bool is_others = old && SegyWriter::has_others_headers(*old);
+  const std::string plain = old && !is_others ? SegyWriter::plain_form_of(*old) : "";
+  SegyWriter segy(array_, location_.dataset);
+  const std::string form = segy.inherit(options_.earlier.empty() ? plain : options_.earlier);
+  if (options_.placement) *options_.placement = form;
+  // Plain headers cannot say that the program cuts each trace into rows.
+  const bool is_cut_as_read =
+      !plain.empty() && !array_.factors.empty() && array_.factors.back() > 1 &&
+      std::ranges::count(options_.intakes, array_.shape, &Intake::whole) > 0;
+  if (!is_others && !is_cut_as_read) {
+    {
+      const FileDescriptor draft = open_draft(file_->path(), O_RDWR);
+      segy.restate(draft);
+      expect_writes_accepted(draft);
+    }
+    return file_->publish();
+  }
   Temporary finished(options_.instead, temporary_options(location_, options_));
   naming(location_, [&] {
     segy.copy_under_headers(open_draft(file_->path(), O_RDONLY), *old, finished.file(),
                             options_.intakes);
   });
   finished.publish();
-  return true;
 }
 
 void Draft::publish() {
   const Format format = format_of(location_);
-  bool is_published = false;
-  again_if_stale([&] { is_published = publish_with_old_contents(); });
-  if (is_published) return;
+  if (format == Format::segy) return again_if_stale([&] { publish_segy(); });
+  if (format == Format::hdf5 && options_.is_read_back && options_.old)
+    again_if_stale([&] {
+      if (open_old(*options_.old)) mark_as_if_merged(file_->path(), placement_, *options_.old);
+    });
   if (!lists_entries(format) && format != Format::table) return file_->publish();
   const FileDescriptor entries = open_draft(file_->path(), O_RDONLY);
   Temporary finished(options_.instead, temporary_options(location_, options_));

@@ -40,7 +40,11 @@ struct DraftOptions {
   std::string instead;
   Durability durability = Durability::synced;
   /// If given, it gets what `Hdf5Merger` needs to copy the dataset into another file.
+  /// For SEG-Y it gets what the headers say.
   std::string* placement = nullptr;
+  /// That of the job's last write to the same place. This one keeps of it what it would keep of the
+  /// published file, whether or not there is one yet.
+  std::string earlier;
   /// If there are any, an HDF5 output is a virtual dataset made of them, and needs no Writer.
   std::vector<Piece> pieces;
   /// See Temporary.
@@ -71,13 +75,14 @@ class Draft {
   void publish();
 
  private:
-  bool publish_with_old_contents();
+  void publish_segy();
 
   Location location_;
   Declared array_;
   DraftOptions options_;
   std::unique_ptr<Temporary> file_;
   DraftAddress address_;
+  std::string placement_;  // Of an HDF5 dataset.
 };
 
 class Writer {

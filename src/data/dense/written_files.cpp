@@ -307,11 +307,14 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
     if (!file && !write_.dataset.empty() && read_.contains(entry)) write_.base = deliver_base();
   }
   if (file) write_.base = file->base;
-  if (is_resident_ && stamp_for_publisher(location) == 0) table_.forget_intakes(location.path);
+  if (is_resident_) table_.forget_intakes_if_gone(location);
   // On one machine only the publisher's sync matters.
   return {.instead = path_,
           .durability = host_.outlet() && is_shared() ? Durability::synced : Durability::cached,
           .placement = &write_.placement,
+          .earlier = write_.revision > 0 && !is_resident_
+                         ? list_[file->latest.at(write_.dataset)].placement
+                         : "",
           .old = old_file(entry),
           .intakes = table_.intakes_for(location),
           .is_read_back = write_.is_kept};
@@ -357,7 +360,7 @@ void WrittenFiles::record_write(bool is_delivered) {
     const std::size_t before = files_.at(entry_of(write_.file.path)).latest.at(write_.dataset);
     // A file that waits gets all its datasets at once, so its bytes never depend on timing.
     if (const job::Output& earlier = list_[before];
-        write_.waits || earlier.placement == write_.placement) {
+        write_.waits || write_.dataset.empty() || earlier.placement == write_.placement) {
       place = before;
       write_.series = earlier.series;
       // No checkpoint has it. The publisher removes the others, and needs an HDF5 series' first.
