@@ -16,6 +16,14 @@ namespace tessel::runtime {
 
 void run_step(Worker& worker, const plan::TestPattern& test) {
   const dense::Region region = worker.frame.region(test.region, test.rank);
+  // A vast array that is read before its first store could not be dense.
+  test.pattern.for_each_leaf([&](const plan::Access& leaf) {
+    constexpr std::int64_t kMostDense = std::int64_t{1} << 36;
+    const Instance& instance = worker.instances[leaf.array];
+    if (!instance.is_sparse() && instance.region.size() > kMostDense &&
+        worker.plan.arrays[instance.declared_as].storage == Storage::automatic)
+      run_step(worker, plan::Clear{leaf.array, true});
+  });
   const bool serves =
       !region.box().empty() && sparse::shape_for(region) && can_list(worker, test.pattern, region);
   worker.frame.set(test.result, serves);

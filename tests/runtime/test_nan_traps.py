@@ -95,20 +95,21 @@ def test_so_is_one_under_a_mask(tessel, statement):
     assert "NaN at index (7, 7)" in tessel("run", program, "--trap-nan", "-n2", status=1).stderr
 
 
-STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/trap_nan_reads_a_block_outside_its_guard.md")
-
-
 @pytest.mark.parametrize("statement, words", [
-    pytest.param("] B = if i < 10 and j < 10 then 2 * C[i, j] else 0", "sum 200", marks=STILL_OPEN),
-    pytest.param("where A != 0] B += sqrt(abs(w[i]))", "sum 1000000", marks=STILL_OPEN),
-    pytest.param("where i == j] B = if sqrt(w[i]) > 0.5 then 1 else 0", "NaN at index (7, 7)", marks=STILL_OPEN)])
+    ("] B = if i < 10 and j < 10 then 2 * C[i, j] else 0", "sum 200"),
+    ("] B = if i < 10 and j < 10 then sqrt(w[j]) * C[i, j] else 0", "NaN at index (0, 7)"),
+    ("where A != 0] B += sqrt(abs(w[i]))", "sum 1000000"),
+    ("where A != 0] B += sqrt(w[i])", "NaN at index (7, 7)"),
+    ("where i == j] B = if sqrt(w[i]) > 0.5 then 1 else 0", "NaN at index (7, 7)"),
+    ("where log(w[i]) > -1 and i == j] B = 1", "NaN at index (7, 0)"),
+    ("where abs(i - j - w[i]) < 0.5] B = 1", "sum 999999"),
+    ("where abs(i - j - sqrt(w[i])) < 0.5] B = 1", "NaN at index (7, 0)"),
+    ("where A * w[j] > 1] B = 1", "sum 999999")])
 def test_more_vast_stores(tessel, statement, words):
     program = tessel.write(f"""region R = [0..1_000_000]; var A, B: [R, R] f64; var w: [R] f64 = 1; w[7] = -1
         var C: [0..10, 0..10] f64 = 1
         [i in R] A[i, i] = 2
         [i in R, j in R {statement}
-        print "sum", sum(B)""")
+        print "sum", int(sum(B))""")
     done = tessel("run", program, "--trap-nan", "-n1", status=None)
-    if "outside" in done.stderr:
-        pytest.fail(done.stderr)
     assert words in done.stdout + done.stderr

@@ -43,10 +43,21 @@ def test_so_is_a_key_from_an_array(tessel, statement, status):
     assert ("outside" in tessel("run", program, "-n", 2, "--set", "n=1000000", status=status).stderr) == (status == 1)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/stray_key_or_store_at_a_zero_goes_unreported.md")
-def test_so_is_a_key_that_follows_all_the_indices(tessel):
-    program = tessel.write(f"{HEAD}[0..5] h = sum[i in R, j in R per min(label[i], label[j])](A)\nprint h")
-    assert "outside" in tessel("run", program, "-n", 2, status=1).stderr
+def test_a_read_that_its_condition_keeps_inside_visits_no_zero(tessel):
+    text = "var w: [0..10] f64 = 2\n[i in R, j in R] B = if A > 0 and i < 10 then w[i] else 0\nprint sum(B), sum[(i, j) in nonzero(A)](if i < 10 then w[i] else 0)"
+    assert tessel("run", tessel.write(HEAD + text), "-n", 2, "--set", "n=1000000").stdout == "8 16\n"
+
+
+STILL_OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/stray_key_or_store_at_a_zero_goes_unreported.md")
+
+
+@pytest.mark.parametrize(("bracket", "status"), [
+    ("per min(label[i], label[j])", 1),
+    ("where i != j per min(label[i], label[j])", 0),
+    pytest.param("per (if label[i] - label[j] == 7 then 5 else 0)", 1, marks=STILL_OPEN)])
+def test_so_is_a_key_that_follows_all_the_indices(tessel, bracket, status):
+    program = tessel.write(f"{HEAD}[0..5] h = sum[i in R, j in R {bracket}](A)\nprint h")
+    assert ("outside" in tessel("run", program, "-n", 2, status=status).stderr) == (status == 1)
 
 
 KEYS = ["label[j]", "label[i]", "label[i] + label[j] div 7", "(if i + j == 333 then -1 else (i + j) % 5)"]

@@ -16,10 +16,25 @@ def test_a_negative_factor_does_not_make_it_visit_every_index(tessel):
     assert tessel("run", tessel.write(PROGRAM), "-n", 1).stdout == "3 3\n"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/max_of_a_sparse_product_visits_every_index.md")
-def test_nor_one_that_gives_places(tessel):
-    text = PROGRAM.replace("max[j in R](A[i, j] * x[j])", "max_at[j in R](A[i, j] * x[j]).value")
+@pytest.mark.parametrize("picked", ["max_at[j in R](A[i, j] * x[j])", "top_k(2)[j in R](A[i, j] * x[j])[0]", "max_at[k in R, j in R](A[k, j] * x[j])"])
+def test_nor_one_that_gives_places(tessel, picked):
+    text = PROGRAM.replace("max[j in R](A[i, j] * x[j])", picked + ".value")
     assert tessel("run", tessel.write(text), "-n", 1).stdout == "3 3\n"
+
+
+def test_a_picked_zero_has_its_own_sign(tessel):
+    program = tessel.write("""region R = [2..42]
+        var A: [R, R] f64
+        [i in 5..40] { A[i, 2 + 7 * i % 40] = i % 9 - 2; A[i, 2 + i % 2] = -1 }
+        var x: [R] f64
+        [j in R] x = j % 3 - 1 - j % 2
+        var most, least: [R] (value: f64, index: int)
+        var best: [R] (value: f64, index: int)[3]
+        [i in R] { most = max_at[j in R](A[i, j] * -x[j]); best = top_k(3)[j in R](A[i, j] * x[j]) }
+        [i in R where i % 3 > 0] least = min_at[j in R](x[i] * A[j, i])
+        print most, least, best, top_k(3)[i in R, j in R](abs(A) * -abs(x[j]))""")
+    expected = tessel("run", program, "--interpret").stdout
+    assert "value = -0" in expected and tessel("run", program, "-n", 3).stdout == expected
 
 
 SIGNS = """param positive = 0

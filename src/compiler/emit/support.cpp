@@ -1,7 +1,9 @@
 #include "compiler/emit/support.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <limits>
 #include <ranges>
 
 #include "base/types/values.h"
@@ -80,6 +82,12 @@ class Translator {
     if ((expr.op == Op::less || expr.op == Op::less_equal) && expr.operands[0].type == Type::real())
       return {expr.op == Op::less ? Kind::real_less : Kind::real_less_equal,
               {of_real(expr.operands[0]), of_real(expr.operands[1])}};
+    if (expr.builtin == Builtin::is_nan && expr.operands[0].type == Type::real()) {
+      // Bounds that are known are finite.
+      const Support greatest =
+          number(std::bit_cast<std::int64_t>(std::numeric_limits<double>::max()));
+      return {Kind::real_less, {greatest, of_real(expr.operands[0])}};
+    }
     if (!std::ranges::all_of(expr.operands, is_whole)) return anything(expr);
     const auto part = [&](int i) { return of(expr.operands[i]); };
     if (expr.op == Op::convert && expr.type == Type::integer()) return part(0);

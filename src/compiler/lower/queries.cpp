@@ -79,17 +79,18 @@ void emit_choices(Builder& builder, const Query& query, std::span<const Pattern>
   if (traversal && query.over_list && traversal->sends_large_states()) traversal.reset();
   if (!traversal && !query.over_list) return others();
 
-  const VariableId serves =
-      emit_test(builder, query.space, pattern,
-                traversal ? both(query.condition, traversal->condition()) : query.condition);
-  auto sparse = [&] {
-    if (traversal) {
-      traversal->emit(query.remark);
-    } else {
-      emit_list(builder, query, pattern);
-    }
+  const auto by_list = [&] {
+    const VariableId serves = emit_test(builder, query.space, pattern, query.condition);
+    builder.emit(If{serves, builder.collect([&] { emit_list(builder, query, pattern); }),
+                    builder.collect(others), If::Asks::if_listable});
   };
-  builder.emit(If{serves, builder.collect(sparse), builder.collect(others), If::Asks::if_listable});
+  if (!traversal) return by_list();
+  const VariableId serves =
+      emit_test(builder, query.space, pattern, both(query.condition, traversal->condition()));
+  const bool tries_list = query.over_list && traversal->may_be_too_strict();
+  builder.emit(If{serves, builder.collect([&] { traversal->emit(query.remark); }),
+                  tries_list ? builder.collect(by_list) : builder.collect(others),
+                  If::Asks::if_listable});
 }
 
 }  // namespace
@@ -146,6 +147,18 @@ void check_at_zeros(Builder& builder, const tree::Domain& domain,
       const Space lines = followed_by(builder, space, all);
       builder.materialise("the checked subscripts", lines,
                           checked(subscripts[d], masked(builder, {lines, exists}, domain)));
+    } else if (builder.loop_depth == 0 && space.region.rank() == 2 &&
+               space.region.axes[0] == space.region.axes[1]) {
+      const Listing diagonal{
+          .indices = {{builder.read(space.indices[1]), builder.read(space.indices[0])}}};
+      all = diagonal.translate(all);
+      if (reads_sparse(builder, apply(Op::make_tuple, {}, all)) ||
+          !follow_one_dense_array(builder, all, domain.indices))
+        continue;
+      const Space lines = followed_by(builder, space, all);
+      const tree::Domain kept{domain.indices, domain.region, diagonal.translate(domain.mask)};
+      builder.materialise("the checked subscripts", lines,
+                          checked(all.back(), masked(builder, {lines, exists}, kept)));
     }
   }
 }

@@ -48,7 +48,8 @@ VariableId emit_test(Builder& builder, const Space& space, const Pattern& patter
 /// A query never looks at the keys or subscripts of the zeros that it skips. This emits a check
 /// that they are in `region`, which is `what`, where that is cheap. A formula without a mask is
 /// tried at the domain's corners, which finds every stray if it only rises or falls along each
-/// index. One like `label[j]` is tried at every `j`.
+/// index. One like `label[j]` is tried at every `j`. Outside loops, one like
+/// `min(label[i], label[j])` is tried on a square's diagonal, which has every label.
 void check_at_zeros(Builder& builder, const tree::Domain& domain,
                     const std::vector<Expr>& subscripts, const Region& region,
                     const std::string& what, Span span);

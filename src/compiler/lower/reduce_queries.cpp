@@ -214,20 +214,81 @@ class ReduceQuery : public ReducePattern {
     };
     query.otherwise = [=, this] {
       if (sparse_result && original_.reduce[0].form == Form::keyed) return add_up_unless_crowded();
-      emit_query(builder_, query_of_signed_zeros());
+      if (!has_signed_zeros() || !picks_elements())
+        return emit_query(builder_, query_of_signed_zeros());
+      builder_.emit(If{builder_.hold(both(condition_, operands_are_sparse())),
+                       builder_.collect([&] { store_picked_elements(); }),
+                       builder_.collect([&] { store_dense(original_); }), If::Asks::if_listable});
     };
     return query;
   }
 
-  /// The gaps of `A * x[j]` hold both 0 and -0. If order means nothing, it is enough to count each.
+  /// Whether the result could show that the gaps, as of `A * x[j]`, hold both 0 and -0.
+  bool has_signed_zeros() const {
+    return heeds_signs_ && has_gaps_ && !pattern_->hazards.empty() && reduce_.form == Form::fold &&
+           !reduce_.inputs.empty() && reduce_.inputs[0].type.is_float() &&
+           builder_.shows_zero_sign.contains(
+               builder_.program.source.reductions[reduce_.reduction].inputs[0]);
+  }
+
+  /// Whether it gives one or a few of its elements with their indices, and takes 0 and -0 for a
+  /// tie.
+  bool picks_elements() const {
+    constexpr std::int64_t kMostPicked = 64;  // Each is fetched by itself.
+    constexpr std::string_view kNames[] = {"max_at",    "min_at", "nanmax_at",
+                                           "nanmin_at", "top_k",  "bottom_k"};
+    const tree::Program& source = builder_.program.source;
+    const tree::Reduction& steps = source.reductions[reduce_.reduction];
+    const bool is_list = expr_.type.kind == Type::Kind::small;
+    const Type& one = is_list ? expr_.type.fields[0] : expr_.type;
+    return source.sources[steps.span.file].library && std::ranges::count(kNames, steps.name) > 0 &&
+           reduce_.inputs.size() == 2 && (!is_list || expr_.type.length <= kMostPicked) &&
+           one.field_names == std::vector<std::string>{"value", "index"};
+  }
+
+  /// Finds the indices without regard to signs, and then computes the input again at each.
+  void store_picked_elements() {
+    const Expr& input = reduce_.inputs[0];
+    Expr plain = expr_;
+    plain.reduce[0].inputs[0] = apply(Op::add, input.type, {input, zero(input.type)});
+    const Site site{results_};
+    ReduceQuery without_signs(builder_, plain, site);
+    without_signs.heeds_signs_ = false;
+    const Expr found = without_signs.emit(false);
+    if (expr_.type.kind != Type::Kind::small) return store_value(with_own_sign(found));
+    std::vector<Expr> all;
+    for (std::int64_t k = 0; k < expr_.type.length; ++k)
+      all.push_back(
+          with_own_sign(apply(Op::small_element, expr_.type.fields[0], {found, integer(k)})));
+    store_value(apply(Op::make_small, expr_.type, std::move(all)));
+  }
+
+  Expr with_own_sign(const Expr& picked) {
+    const Expr value = field(picked, 0), place = field(picked, 1);
+    Listing at_place;
+    Expr rest = place;  // In several dimensions, it is a position in row-major order.
+    for (int d = own_.rank(); d-- > 0;) {
+      const Expr range = axis(builder_.program, own_, d);
+      const Expr count =
+          builtin(Builtin::max, Type::integer(),
+                  {builtin(Builtin::range_count, Type::integer(), {range}), integer(1)});
+      const Expr position = builtin(Builtin::remainder, Type::integer(), {rest, count});
+      at_place.indices.emplace_back(
+          builder_.read(reduce_.domain.indices[d]),
+          own_.rank() == 1 ? place
+                           : builtin(Builtin::range_index, Type::integer(), {range, position}));
+      rest = apply(Op::divide, Type::integer(), {rest, count});
+    }
+    const Expr exact =
+        select(equal(value, zero(value.type)), at_place.translate(reduce_.inputs[0]), value);
+    return apply(Op::make_tuple, picked.type, {lower_value(builder_, exact, {results_}), place});
+  }
+
+  /// If order means nothing, it is enough to count the zeros of each sign.
   Query query_of_signed_zeros() {
     Query query = plain_query();
     query.pattern.reset();
-    if (!has_gaps_ || pattern_->hazards.empty() || reduce_.form != Form::fold || !ignores_order() ||
-        reduce_.inputs.size() != 1 || !reduce_.inputs[0].type.is_float() ||
-        !builder_.shows_zero_sign.contains(
-            builder_.program.source.reductions[reduce_.reduction].inputs[0]))
-      return query;
+    if (!has_signed_zeros() || !ignores_order() || reduce_.inputs.size() != 1) return query;
     const std::optional<Background> gaps = tried_on_zeros(builder_, reduce_.inputs[0], indices_);
     if (!gaps) return query;
     query.pattern = pattern_by_trial(builder_, reduce_.inputs[0], indices_);
@@ -406,6 +467,7 @@ class ReduceQuery : public ReducePattern {
   }
 
   Expr original_ = expr_;
+  bool heeds_signs_ = true;
   Expr condition_ = boolean(true);
   Expr is_wanted_;  // If it needs a mask: a bool for each result.
   Region own_;

@@ -146,6 +146,7 @@ bool TraversalLowering::accept_element(const Expr& element, bool guarded) {
     if (constant_of(array.border) != int(Border::none) ||
         (guarded && !is_variable(subscript, index)))
       return false;
+    has_guarded_read_ |= guarded && array.region.axes[d] != region.axes[k];
     condition_ = both(condition_, stays_in(axis(builder_.program, array.region, d), subscript,
                                            index, axis(builder_.program, region, k)));
   }

@@ -28,6 +28,8 @@ class TraversalLowering {
   bool sends_large_states() const;
   /// A bool that must hold too: that no subscript leaves its array.
   Expr condition() const { return condition_; }
+  /// Whether that may be false in a right program, whose own condition keeps a read inside.
+  bool may_be_too_strict() const { return has_guarded_read_; }
   void emit(const std::string& remark);
 
  private:
@@ -52,7 +54,7 @@ class TraversalLowering {
   std::vector<VariableId> indices_;
   std::map<VariableId, std::pair<Region, int>> dimensions_;
   std::size_t bound_ = 0;
-  bool is_possible_ = true;
+  bool is_possible_ = true, has_guarded_read_ = false;
   Expr condition_ = boolean(true);
 
   Space space_;

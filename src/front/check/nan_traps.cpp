@@ -48,6 +48,51 @@ const Expr* unguarded_read(const Expr& value, tree::ArrayId target) {
   return nullptr;
 }
 
+bool follows(const Expr& value, tree::VariableId index) {
+  return tree::find_expr(value, [&](const Expr& part) {
+           return part.op == Op::variable && part.id == index.value;
+         }) != nullptr;
+}
+
+/// The domain, with only the first index of each dimension that makes no difference to `test`.
+/// Nothing if there is no such dimension.
+std::optional<tree::Domain> narrowed(tree::Domain domain, const Expr& test) {
+  std::vector<Expr> ranges;
+  bool is_narrower = false;
+  for (const tree::VariableId index : domain.indices) {
+    Expr& own = ranges.emplace_back(axis(domain.region, int(ranges.size())));
+    if (follows(test, index) || (!domain.mask.empty() && follows(domain.mask[0], index))) continue;
+    const Expr first = builtin(Builtin::range_first, Type::integer(), {own});
+    const Expr count = builtin(Builtin::min, Type::integer(), {volume(own), integer(1)});
+    own = range(first, on_integers(Op::add, first, count));
+    is_narrower = true;
+  }
+  domain.region = product(std::move(ranges));
+  return is_narrower ? std::optional(std::move(domain)) : std::nullopt;
+}
+
+/// Whether a store can bound it in a box of indices, as it can `abs(x[i] - x[j])`.
+bool is_plain_arithmetic(const Expr& value) {
+  if (value.op == Op::element) return read_of_matrix(value) == nullptr;
+  constexpr Op kPlain[] = {Op::literal, Op::variable, Op::convert,  Op::negate,
+                           Op::add,     Op::subtract, Op::multiply, Op::divide};
+  return (value.type == Type::real() || value.type == Type::integer()) &&
+         (std::ranges::count(kPlain, value.op) > 0 || value.builtin == Builtin::abs ||
+          value.builtin == Builtin::sqrt) &&
+         std::ranges::all_of(value.operands, is_plain_arithmetic);
+}
+
+/// Whether such bounds are likely to show that `test` is false nearly everywhere.
+bool is_rarely_true(const Expr& test) {
+  if (test.op == Op::logical_and) return std::ranges::any_of(test.operands, is_rarely_true);
+  if (test.op == Op::logical_or) return std::ranges::all_of(test.operands, is_rarely_true);
+  const bool is_band = (test.op == Op::less || test.op == Op::less_equal) &&
+                       test.operands[0].builtin == Builtin::abs;
+  return (is_band || test.builtin == Builtin::is_nan ||
+          (test.op == Op::equal && test.operands[0].type == Type::integer())) &&
+         std::ranges::all_of(test.operands, is_plain_arithmetic);
+}
+
 class Trapper {
  public:
   explicit Trapper(Context& context) : context_(context) {
@@ -246,22 +291,62 @@ class Trapper {
       return find_free_index(context_, subscript);
     });
     const std::vector<Expr> element = is_one_element ? store.subscripts : std::vector<Expr>();
-    for (const Expr& mask : store.domain.mask)
-      fail_where({store.domain.indices, store.domain.region}, loses_nan(mask), span, element);
+    const tree::Domain unmasked{store.domain.indices, store.domain.region};
+    const Test in_mask = store.domain.mask.empty() ? std::nullopt : loses_nan(store.domain.mask[0]);
     Test test;
     for (const Expr& subscript : store.subscripts) test = either(test, loses_nan(subscript));
     if (store.update != Combine::none && totals_.contains({store.array, span}))
       test = either(test, in_contribution(store.value, store.array));
     else
       test = either(test, computes_nan(store.value));
-    const Test is_vast = test ? fills_a_vast_matrix(store, span) : std::nullopt;
-    if (!is_vast) return fail_where(store.domain, test, span, element);
+    const auto everywhere = [&] {
+      fail_where(unmasked, in_mask, span, element);
+      fail_where(store.domain, test, span, element);
+    };
+    const auto where_possible = [&] {
+      if (in_mask) {
+        fail_at_nonzeros(unmasked, unguarded_read(*in_mask, store.array), in_mask, span);
+        search_formula(unmasked, in_mask, span);
+      }
+      const Expr* read = unguarded_read(store.value, store.array);
+      if (!read && !store.domain.mask.empty())
+        read = unguarded_read(store.domain.mask[0], store.array);
+      fail_at_nonzeros(store.domain, read, test, span);
+      search_formula(store.domain, loses_nan(store.value), span);  // The rest is tested after it.
+    };
+    const Test is_vast = test || in_mask ? fills_a_vast_matrix(store, span) : std::nullopt;
+    if (!is_vast) return everywhere();
     emit(context_,
-         tree::If{*is_vast,
-                  collect(context_,
-                          [&] { fail_where(store.domain, at_nonzeros_read(store, *test), span); }),
-                  collect(context_, [&] { fail_where(store.domain, test, span); })},
+         tree::If{*is_vast, collect(context_, where_possible), collect(context_, everywhere)},
          span);
+  }
+
+  /// For a test over a vast domain that no matrix's nonzeros can guide. It is left out unless it
+  /// follows only some indices, or a store of its own would skip nearly all.
+  void search_formula(const tree::Domain& domain, const Test& test, Span span) {
+    if (!test) return;
+    if (test->op == Op::logical_or) {
+      for (const Expr& part : test->operands) search_formula(domain, part, span);
+      return;
+    }
+    const Expr wanted = domain.mask.empty() ? *test : both(domain.mask[0], *test);
+    if (read_of_matrix(wanted) != nullptr) return;
+    if (const auto lines = narrowed(domain, *test)) return fail_where(*lines, test, span);
+    if (!is_rarely_true(wanted)) return;
+    const Domain all{Region::whole(domain.region), domain.indices};
+    const tree::ArrayId flags =
+        declare_array(context_, {"", span}, Type::integer(), *all.region, {}, Storage::sparse);
+    const Expr flag = element_at(context_, flags, all, span);
+    store(context_, all, flag, select(wanted, integer(1), integer(0)), span);
+    fail_at_nonzeros(to_tree(all), &flag, boolean(true), span);
+  }
+
+  void fail_at_nonzeros(const tree::Domain& indices, const Expr* element, const Test& test,
+                        Span span) {
+    if (element == nullptr) return;
+    Domain domain = domain_of(indices);
+    add_mask(domain, compare(Op::not_equal, *element, zero_of(element->type)));
+    fail_where(to_tree(domain), test, span);
   }
 
   /// In what a member brings to the array `total`.
@@ -305,19 +390,8 @@ class Trapper {
     };
     if (!tree::find_expr(store.value, is_target)) test = either(loses_nan(store.value), test);
     if (!test) return;
-    test = both(compare(Op::not_equal, stored, zero_of(stored.type)), *test);
-    emit(context_,
-         tree::If{*is_vast, collect(context_, [&] { fail_where(store.domain, test, span); })},
-         span);
-  }
-
-  /// Before a vast store. Whatever else it computes is tested after it.
-  static Test at_nonzeros_read(const tree::Parallel& store, const Expr& test) {
-    const Expr* element = unguarded_read(store.value, store.array);
-    if (!element && !store.domain.mask.empty())
-      element = unguarded_read(store.domain.mask[0], store.array);
-    if (!element) return std::nullopt;
-    return both(compare(Op::not_equal, *element, zero_of(element->type)), test);
+    const auto look = [&] { fail_at_nonzeros(store.domain, &stored, test, span); };
+    emit(context_, tree::If{*is_vast, collect(context_, look)}, span);
   }
 
   /// No test can visit all of such a matrix, and only the store knows where its nonzeros will be.
@@ -355,19 +429,20 @@ class Trapper {
     if (!test) return;
     Expr is_found = fold_with_library(context_, "any", domain_of(indices), {*test}, span);
     tree::Block failure = collect(context_, [&] {
-      Domain domain = domain_of(indices);
-      add_mask(domain, *test);
-      const std::vector<Expr> index = element.empty() ? first_index(domain, span) : element;
+      const std::vector<Expr> index =
+          element.empty() ? first_index(domain_of(indices), *test, span) : element;
       emit(context_, tree::Fail{{{"this computes a NaN at index ", one_or_tuple(index)}}}, span);
     });
     emit(context_, tree::If{std::move(is_found), std::move(failure)}, span);
   }
 
-  std::vector<Expr> first_index(Domain domain, Span span) {
+  /// As a part of the mask, a test that could fail would keep the zeros from being skipped.
+  std::vector<Expr> first_index(Domain domain, const Expr& test, Span span) {
     std::vector<Expr> first;
     for (const Expr& index : read_variables(context_, domain.indices)) {
+      const Expr found = select(test, index, integer(INT64_MAX));
       first.push_back(
-          define(context_, {"", span}, fold_with_library(context_, "min", domain, {index}, span)));
+          define(context_, {"", span}, fold_with_library(context_, "min", domain, {found}, span)));
       add_mask(domain, compare(Op::equal, index, first.back()));
     }
     return first;
