@@ -59,9 +59,16 @@ def test_only_the_nonzeros_of_a_vast_matrix_are_visited(tessel, reduction):
 
 
 @both_ways
-@pytest.mark.parametrize("statement", ["each s in 0..2 { a += gaps }", "let middle = median(gaps); print middle"])
+@pytest.mark.parametrize("statement", ["each s in 0..2 { a += gaps }", "let middle = median(gaps); print middle", "a = median(gaps)",
+                                       "each s in 0..2 { a += (s - 0.5) * inf }", "var t = 0.0; each s in 0..2 { t += (s - 0.5) * inf }"])
 def test_totals_and_the_library_pass_a_gap_on(tessel, way, statement):
     assert "computes a NaN" in tessel("run", tessel.write(HEAD + statement), "--trap-nan", way, status=1).stderr
+
+
+@both_ways
+def test_a_gap_that_is_asked_about_or_left_alone_passes(tessel, way):
+    program = tessel.write(HEAD + "each s in 0..2 { [0..0] gaps += 1 }\nprint is_nan(median(gaps))")
+    assert tessel("run", program, "--trap-nan", way).stdout == "true\n"
 
 
 @both_ways

@@ -103,6 +103,12 @@ class Trapper {
         if (use.combine != Combine::none && !use.own_dimension) totals.insert(array);
       note_totals(loop.body, totals);
     });
+    const tree::Program& program = context.program;
+    tree::for_each_node<tree::Call>(program, [&](const tree::Call& call, Span) {
+      if (call.result && program.variables[*call.result].type.is_float() &&
+          program.sources[program.functions[call.function].span.file].library)
+        library_results_.insert(*call.result);
+    });
   }
 
   tree::Block with_traps(tree::Block block) {
@@ -125,7 +131,12 @@ class Trapper {
                                       }),
                               std::back_inserter(loop->prelude));
         }
+        const std::optional<Expr> nans_before = nans_in_totals(statement);
         context_.out->push_back(statement);
+        if (const auto nans = nans_in_totals(statement); nans && nans_before)
+          emit_assertion(context_, compare(Op::less_equal, *nans, *nans_before),
+                         {{"this computes a NaN, as its members' totals are combined"}},
+                         statement.span);
         if (is_users)
           std::visit([&](const auto& node) { trap_after(node, statement.span); }, statement.node);
       }
@@ -137,6 +148,7 @@ class Trapper {
   /// not read those.
   void note_totals(const tree::Block& body, const std::set<tree::ArrayId>& totals) {
     tree::for_each_statement(body, [&](const tree::Stmt& statement) {
+      if (std::holds_alternative<tree::Loop>(statement.node)) inside_members_.insert(statement.span);
       const auto* store = std::get_if<tree::Parallel>(&statement.node);
       if (store && totals.contains(store->array)) totals_.insert({store->array, statement.span});
       const auto* call = std::get_if<tree::Call>(&statement.node);
@@ -196,6 +208,9 @@ class Trapper {
 
   /// A NaN that is written out, or only copied, is there on purpose.
   Test gives_nan(const Expr& value) {
+    if (const tree::VariableId id(value.id); value.op == Op::variable &&
+        library_results_.contains(id) && context_.program.variables[id].name.empty())
+      return holds_nan(value);
     const Op op = root_of(value).op;
     if (!has_floats(value.type) || op == Op::literal || op == Op::variable || op == Op::element)
       return std::nullopt;
@@ -368,12 +383,38 @@ class Trapper {
   void trap_after(const tree::Assemble& rows, Span span) { trap_in(rows.array, span); }
 
   void trap_after(const tree::Call& call, Span span) {
-    const tree::Program& program = context_.program;
-    if (!call.result || !program.sources[program.functions[call.function].span.file].library)
+    // One without a name is tested as a part of its formula, which may ask about it.
+    if (!call.result || !library_results_.contains(*call.result) ||
+        context_.program.variables[*call.result].name.empty())
       return;
     const Expr result = read_variables(context_, {*call.result}).front();
-    if (result.type.is_float())
-      emit_assertion(context_, negation(holds_nan(result)), {{"this computes a NaN"}}, span);
+    emit_assertion(context_, negation(holds_nan(result)), {{"this computes a NaN"}}, span);
+  }
+
+  /// How many NaNs the totals of an `each` hold, if it is one and has any floats. `inf` and `-inf`
+  /// from two members make one that neither sees.
+  std::optional<Expr> nans_in_totals(const tree::Stmt& statement) {
+    const auto* loop = std::get_if<tree::Loop>(&statement.node);
+    const Span span = statement.span;
+    if (loop == nullptr || !loop->members || inside_members_.contains(span)) return std::nullopt;
+    std::optional<Expr> all;
+    const auto add = [&](Expr more) {
+      all = all ? on_integers(Op::add, *all, std::move(more)) : std::move(more);
+    };
+    for (const auto& [variable, combine] : loop->members->totals)
+      if (const Expr total = read_variable(context_, variable); has_floats(total.type))
+        add(select(holds_nan(total), integer(1), integer(0)));
+    for (const auto& [array, use] : loop->members->arrays) {
+      if (use.combine == Combine::none || use.own_dimension ||
+          !has_floats(context_.program.arrays[array].element))
+        continue;
+      Domain domain;
+      close_domain(context_, domain, region_of(context_, ArrayView{array}), span);
+      add(fold_with_library(context_, "count", domain,
+                            {holds_nan(element_at(context_, array, domain, span))}, span));
+    }
+    if (all) all = define(context_, {"", span}, std::move(*all));
+    return all;
   }
 
   void trap_after(const tree::Parallel& store, Span span) {
@@ -451,6 +492,8 @@ class Trapper {
   Context& context_;
   std::set<std::pair<tree::ArrayId, Span>> totals_;  // Of the stores to such arrays.
   std::set<std::pair<tree::FunctionId, std::set<tree::ArrayId>>> followed_;
+  std::set<Span> inside_members_;  // Of loops.
+  std::set<tree::VariableId> library_results_;
   Test is_vast_;
   bool skips_zeros_ = false;
 };
