@@ -10,8 +10,11 @@ Two cures were rejected. Ignoring the signs gives 0 for -0. Visiting every index
 
 **Cost.** One more version of such a statement to compile. It lists the entries, so it is slower than with positive factors.
 
-**Still open.** `max_at`, `min_at` and `top_k` need to know where each zero lies, and the sign of `A * x[i] * x[j]` follows both indices. Add `+ 0` to the input, which hides the sign.
+**Then** `max_at`, `min_at` and `top_k`, which need to know where each zero lies. They take 0 and -0 for a tie, so their indices do not depend on the signs. Those are found with the signs hidden,
+and the input is computed again at each index that gave a zero (`store_picked_elements`). That does know the library's reductions by name.
 
-**Test.** `tests/sparse/test_extremes_of_products.py`. Its case of `max_at` is expected to fail.
+**Still open.** The sign of `A * x[i] * x[j]` follows both indices, so `max` cannot count its zeros. Nor is there a way for a reduction of your own that sees `index`, or for a `top_k` of more than 64. Add `+ 0` to the input, which hides the sign.
+
+**Test.** `tests/sparse/test_extremes_of_products.py`. Its case of two factors is expected to fail.
 
 **Found by** a search.

@@ -21,6 +21,7 @@ index, if there are at most 2^30: see `keyed_sum_of_a_vast_array_never_ends`.
 In 150 random keyed reductions with strays, each run failed or gave the interpreter's answer with the strays masked out.
 The commonest mistake, a bound or a bin that is off by one, is an error again: `check_at_zeros` in `lower/queries.cpp` evaluates an unmasked formula at the corners of its region, in a few scalar operations.
 A key or a subscript such as `label[j]` is checked in a pass over `label`, without a round, and under any mask that follows only `j`.
+Outside loops, one such as `min(label[i], label[j])` is checked along the diagonal of a square, which meets every label.
 
-**Still open.** A stray can go unreported if the key and the mask together follow all the indices, and it is at no corner. To find every one [is SAT](stray_key_at_a_zero_of_a_vast_array.md), or else a visit to every index.
+**Still open.** A stray can go unreported if the key and the mask together follow all the indices, and it is at none of those places. To find every one [is SAT](stray_key_at_a_zero_of_a_vast_array.md), or else a visit to every index.
 The tests are in `tests/sparse/test_errors_at_zeros.py`, with one such case expected to fail.

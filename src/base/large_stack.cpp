@@ -87,14 +87,16 @@ bool map_seed(char* end) {
 /// Linux puts other mappings in any of its layouts. One mapping grows to `most_bytes`, so the stack
 /// may be a row of them, each of which grows until it meets the next.
 Stack map_growing_stack(std::size_t most_bytes) {
-  constexpr std::uintptr_t kLowest = 32ULL << 40, kHighest = 40ULL << 40, kApart = 8 * kStackBytes;
+  constexpr std::uintptr_t kLowest = 32ULL << 40, kHighest = 40ULL << 40, kApart = 16 * kStackBytes;
   const std::size_t step = std::bit_floor(std::min(most_bytes, kStackBytes));
+  // One call may take several values of a gigabyte. But a process can have only so many mappings.
+  const std::size_t wanted = std::max(kStackBytes, 15 * step);
   for (std::uintptr_t top = kHighest; top > kLowest; top -= kApart) {
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
     char* const end = reinterpret_cast<char*>(top);
     if (!map_seed(end)) continue;  // Another thread has that place.
     std::size_t bytes = step;
-    while (bytes < kStackBytes && map_seed(end - bytes)) bytes += step;
+    while (bytes < wanted && map_seed(end - bytes)) bytes += step;
     return {end - bytes, bytes};
   }
   return {};

@@ -35,6 +35,17 @@ def test_every_thread_has_a_large_stack_in_a_limited_address_space(tessel, limit
     assert int(done.stdout) == 999_980 + sum(1000 * seed**2 for seed in range(20))
 
 
+def test_so_has_a_call_with_over_a_gigabyte_of_values(tessel):
+    program = tessel.write("""param k = 5
+        fn last(n: int) -> int {
+          var u, v: int[70_000_000]
+          for i in 0..n { u[1000 * i] = i; v[999 * i] = u[500 * i] }
+          return u[1000 * (n - 1)] + v[999 * (n - 1)]
+        }
+        print last(k)""")
+    assert tessel("run", program, "-n", 1, prefix=["prlimit", "--as=12000000000"]).stdout == "6\n"
+
+
 @pytest.mark.parametrize("formula", ["0.{n}1 * i", "sqrt({n}.5 + i)"])
 def test_a_blocks_loop_keeps_no_array_for_each_formula(tessel, formula):
     steps = "; ".join(f"u = 0.5 * u + ({formula.format(n=n)})" for n in range(12))

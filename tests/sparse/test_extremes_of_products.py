@@ -22,6 +22,11 @@ def test_nor_one_that_gives_places(tessel, picked):
     assert tessel("run", tessel.write(text), "-n", 1).stdout == "3 3\n"
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/max_of_a_sparse_product_visits_every_index.md")
+def test_nor_two_factors(tessel):
+    assert tessel("run", tessel.write(PROGRAM.replace("* x[j]", "* x[j] * x[i]")), "-n", 1).stdout == "3 3\n"
+
+
 def test_a_picked_zero_has_its_own_sign(tessel):
     program = tessel.write("""region R = [2..42]
         var A: [R, R] f64

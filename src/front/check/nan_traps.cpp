@@ -148,7 +148,8 @@ class Trapper {
   /// not read those.
   void note_totals(const tree::Block& body, const std::set<tree::ArrayId>& totals) {
     tree::for_each_statement(body, [&](const tree::Stmt& statement) {
-      if (std::holds_alternative<tree::Loop>(statement.node)) inside_members_.insert(statement.span);
+      if (std::holds_alternative<tree::Loop>(statement.node))
+        inside_members_.insert(statement.span);
       const auto* store = std::get_if<tree::Parallel>(&statement.node);
       if (store && totals.contains(store->array)) totals_.insert({store->array, statement.span});
       const auto* call = std::get_if<tree::Call>(&statement.node);
@@ -209,7 +210,8 @@ class Trapper {
   /// A NaN that is written out, or only copied, is there on purpose.
   Test gives_nan(const Expr& value) {
     if (const tree::VariableId id(value.id); value.op == Op::variable &&
-        library_results_.contains(id) && context_.program.variables[id].name.empty())
+                                             library_results_.contains(id) &&
+                                             context_.program.variables[id].name.empty())
       return holds_nan(value);
     const Op op = root_of(value).op;
     if (!has_floats(value.type) || op == Op::literal || op == Op::variable || op == Op::element)
