@@ -1,4 +1,4 @@
-# `--trap-nan` read a block outside its guard
+# `--trap-nan` read a block outside its guard (partly open)
 
 **Found by.** A check of a fix.
 
@@ -13,6 +13,7 @@ A NaN that a comparison turns into a zero was missed, and a mask that compares f
 | The test after the store sees only nonzeros, and a mask was tested everywhere | Such a test runs over just the dimensions that it follows. If it follows all, it is stored in a sparse array of its own, so that interval arithmetic skips for it too |
 
 **Cost.** A sparse statement that reads an array over another region under a condition has one more version to compile.
-On such a vast region, a comparison that intervals cannot bound, as of `exp(x[i] - x[j])`, is tested only at nonzeros: anything more is a visit to every index.
 
-**Test.** `test_more_vast_stores` in `tests/runtime/test_nan_traps.py`, and `test_a_read_that_its_condition_keeps_inside_visits_no_zero` in `tests/sparse/test_errors_at_zeros.py`.
+**Still open.** On such a vast region, a comparison that intervals cannot bound, as of `log(x[i] - x[j])`, is tested only at nonzeros: anything more is a visit to every index.
+
+**Test.** `test_more_vast_stores` in `tests/runtime/test_nan_traps.py`, of which that case is expected to fail, and `test_a_read_that_its_condition_keeps_inside_visits_no_zero` in `tests/sparse/test_errors_at_zeros.py`.

@@ -111,7 +111,9 @@ def test_so_is_one_under_a_mask(tessel, statement):
     ("where log(w[i]) > -1 and i == j] B = 1", "NaN at index (7, 0)"),
     ("where abs(i - j - w[i]) < 0.5] B = 1", "sum 999999"),
     ("where abs(i - j - sqrt(w[i])) < 0.5] B = 1", "NaN at index (7, 0)"),
-    ("where A * w[j] > 1] B = 1", "sum 999999")])
+    ("where A * w[j] > 1] B = 1", "sum 999999"),
+    pytest.param("where log(w[i] + w[j]) > 0 and i == j] B = 1", "NaN at index (7, 7)",
+                 marks=pytest.mark.xfail(strict=True, reason="journal/bugs/trap_nan_reads_a_block_outside_its_guard.md"))])
 def test_more_vast_stores(tessel, statement, words):
     program = tessel.write(f"""region R = [0..1_000_000]; var A, B: [R, R] f64; var w: [R] f64 = 1; w[7] = -1
         var C: [0..10, 0..10] f64 = 1
