@@ -4,6 +4,7 @@ import h5py
 import netCDF4
 import numpy as np
 import pytest
+import segyio
 from machines import machines  # noqa: F401
 
 
@@ -62,3 +63,21 @@ def test_and_integers_with_their_old_mark_for_missing_values(run):
         file.createDimension("x", 1)
         file.createVariable("v", "i4", ["x"], fill_value=-9)
     assert run('each k in 0..1 { write k - 9 to "m.nc:v"\ninput v: [0..1] f64 from "m.nc"\nprint v[0] }').stdout == "nan\n"
+
+
+@pytest.mark.parametrize("have_copies", [False, True])
+def test_a_segy_output_keeps_the_headers_of_the_submitters_file(machines, have_copies):  # noqa: F811
+    def make(interval):
+        segyio.tools.from_array2D(str(machines.data / "line.sgy"), np.ones((3, 4), "f4"), dt=interval)
+
+    if have_copies:
+        make(100)
+    for name in "ab":
+        machines.own_folder(name)
+    make(500)
+    machines.write('var g: [0..3, 0..4] f32\niterate k in 0..120 { g += 1; write g to "line.sgy" }')
+    machines.submit("--input", "pace")
+    machines.join("ab")
+    machines.finish()
+    with segyio.open(machines.data / "line.sgy", ignore_geometry=True) as file:
+        assert (segyio.tools.dt(file), file.trace[2][3]) == (500, 120)

@@ -324,7 +324,15 @@ files::DraftOptions WrittenFiles::begin_write(const files::Location& location,
 std::optional<files::Location> WrittenFiles::old_file(const std::string& entry) const {
   files::Location old{write_.file.path};
   const bool is_own = files_.contains(entry) && !write_.waits && !is_resident_;
-  if (is_own && files::format_of(old) != files::Format::segy) return std::nullopt;
+  const bool is_segy = files::format_of(old) == files::Format::segy;
+  if (is_own && !is_segy) return std::nullopt;
+  if (is_segy && !is_shared() && !read_.contains(entry)) {
+    // Only of an input is this machine's copy known to be the same as the submitter's.
+    const files::Stamp stamp = host_.lender()->stamp_of(old.path);
+    if (stamp.value == 0) return std::nullopt;
+    old.loan = host_.lender()->open(old, stamp.bytes);
+    return old;
+  }
   if (!is_shared() && !read_.contains(entry) && !write_.is_kept) return std::nullopt;
   return is_shared() ? old : table_.with_loan(old);
 }
