@@ -458,7 +458,6 @@ def test_a_while_on_one_machine_goes_on_when_its_limit_is_raised(held):
     assert "resumed from" in held.submit(*ONE_MACHINE, "--set=limit=140").wait().stderr
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/outputs_of_an_earlier_finish_pass_for_the_users.md")
 def test_outputs_that_are_put_back_to_an_earlier_finish_do_not_end_with_zero(tessel, tmp_path):
     tessel.write('tunable limit = 3, most = 100\nvar u: [0..9] int\niterate k in 0..limit { u += 1; if k < 5 { write u to "{k}.npy" }; assert k < most }')
     run(tessel, *SIMULATED, "--output=out")
@@ -467,6 +466,8 @@ def test_outputs_that_are_put_back_to_an_earlier_finish_do_not_end_with_zero(tes
     shutil.rmtree(tmp_path / "out")
     backup.rename(tmp_path / "out")
     assert run(tessel, *SIMULATED, "--output=out", "--set=most=120", status=None).returncode == 75
+    run(tessel, *SIMULATED, "--output=out")
+    assert [np.load(tmp_path / f"out/{k}.npy")[0] for k in range(5)] == [1, 2, 3, 4, 5]
 
 
 def test_a_raised_inner_limit_of_plain_loops_counts(tessel):

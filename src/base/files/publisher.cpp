@@ -165,8 +165,10 @@ int Publisher::touches(const std::string& path) {
   return file.touches + is_touched - file.own_touches;
 }
 
-void Publisher::keep_counts(const std::string& job, const std::string& output_directory) {
+void Publisher::keep_counts(const std::string& job, const std::string& output_directory,
+                            bool are_lasting) {
   counted_job_ = job;
+  are_counts_lasting_ = are_lasting;
   output_directory_ = output_directory;
   begin_count();
 }
@@ -174,15 +176,27 @@ void Publisher::keep_counts(const std::string& job, const std::string& output_di
 void Publisher::begin_count() {
   if (counted_job_.empty() || destinations_.count_in(output_directory_, counted_job_)) return;
   read_log();
+  if (is_put_back(output_directory_)) return;
   destinations_.set_count(output_directory_, counted_job_, highest_count_ + (in_doubt_ ? 1 : 0));
 }
 
-/// One that has no count has been emptied or made anew by its user.
+bool Publisher::is_counted_in(const std::string& directory, const std::string& path) const {
+  return path.starts_with(directory + "/") || destinations_.folder_of(path) == directory;
+}
+
+/// One that has no count and no output has been emptied or made anew by its user.
 bool Publisher::is_put_back(const std::string& directory) const {
   const auto known = counts_.find(directory);
-  if (known == counts_.end() || counted_job_.empty()) return false;
-  const std::optional<std::int64_t> found = destinations_.count_in(directory, counted_job_);
-  return found && *found < known->second;
+  const bool was_counted =
+      known != counts_.end() || (in_doubt_ && in_doubt_->counts.contains(directory));
+  if (!was_counted || counted_job_.empty()) return false;
+  if (const std::optional<std::int64_t> found = destinations_.count_in(directory, counted_job_))
+    return known != counts_.end() && *found < known->second;
+  return are_counts_lasting_ && std::ranges::any_of(files_, [&](const auto& entry) {
+           const auto& [path, file] = entry;
+           return !file.published.empty() && destinations_.look_at(path) &&
+                  is_counted_in(directory, path);
+         });
 }
 
 void Publisher::remove_counts() {
@@ -214,9 +228,7 @@ std::string Publisher::word_of_put_back(const std::vector<job::Output>& last_wri
     std::vector<std::string> lost;
     for (const job::Output& write : last_writes) {
       const std::string& path = write.file.path;
-      const bool is_inside =
-          path.starts_with(directory + "/") || destinations_.folder_of(path) == directory;
-      if (is_inside && has_published(write) && has_departed(write))
+      if (is_counted_in(directory, path) && has_published(write) && has_departed(write))
         lost.push_back(to_string(Location{path, write.dataset}));
     }
     if (!lost.empty())

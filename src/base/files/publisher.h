@@ -183,8 +183,9 @@ class Publisher {
       : destinations_(destinations), log_(log) {}
 
   /// From now on it keeps counts (counts.h) under that name. The output directory gets its own at
-  /// once, so that any later backup has one.
-  void keep_counts(const std::string& job, const std::string& output_directory);
+  /// once, so that any later backup has one. Counts that `are_lasting` outlive a failure, so a
+  /// directory that has the job's files and no count is from another part of its life.
+  void keep_counts(const std::string& job, const std::string& output_directory, bool are_lasting);
   void remove_counts();
 
   /// Writes may be repeated, or left out if a later one of their series comes with them.
@@ -290,6 +291,7 @@ class Publisher {
   bool is_due(const std::string& path, const File& file);
   std::vector<Placing> steps_for(const File& file, std::int64_t before = kAll);
   void begin_count();
+  bool is_counted_in(const std::string& directory, const std::string& path) const;
   bool is_put_back(const std::string& directory) const;
   Counts raise_counts(const std::string& path) const;
   bool has_departed(const job::Output& write);
@@ -303,7 +305,7 @@ class Publisher {
   std::string counted_job_, output_directory_;
   Counts counts_;
   std::int64_t highest_count_ = 0;
-  bool has_recovered_ = false, is_finishing_ = false;
+  bool has_recovered_ = false, is_finishing_ = false, are_counts_lasting_ = false;
   std::size_t entries_ = 0;  // Those of the log that are beyond doubt.
   std::optional<Entry> in_doubt_;
   bool has_read_leftovers_ = false, holds_saved_writes_ = false;

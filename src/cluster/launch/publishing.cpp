@@ -97,7 +97,7 @@ void keep_counts(const Request& request, files::Publisher& publisher) {
   const OwnFolder& folder = *request.job_folder;
   if (request.keeps_points() && !folder.has(kOwnName)) folder.replace(kOwnName, unique_suffix());
   publisher.keep_counts(folder.read(kOwnName).value_or(name_of_job(request)),
-                        request.job.output_directory);
+                        request.job.output_directory, /*are_lasting=*/!request.tunables.empty());
 }
 
 std::vector<job::Output> published_writes(const node::JobFolder& folder) {

@@ -45,7 +45,7 @@ void FakeProject::keep_counts(files::Publisher& publisher) {
     directory.name_of_counts = fmt::format("job-{}", directory.restarts);
   else if (directory.name_of_counts.empty())
     directory.name_of_counts = std::to_string(++stamps_);
-  publisher.keep_counts(directory.name_of_counts, "out");
+  publisher.keep_counts(directory.name_of_counts, "out", /*are_lasting=*/true);
 }
 
 void FakeProject::finish(files::Publisher& publisher) {
