@@ -46,7 +46,7 @@ After a kill nothing is taken back, because nobody has recorded what the job lef
 ## A directory that was put back
 
 The first version took a missing count for one that had fallen. Three tests failed, rightly: the manual lets a user move the whole output directory away.
-Now only a lower count is a backup, and the output directory gets its count when the job begins. A backup from before that passes for a removal, and the lost files are only named.
+Now only a lower count is a backup, and the output directory gets its count when the job begins. A backup from before that passes for a removal, unless [it has some of the job's files](bugs/outputs_of_an_earlier_finish_pass_for_the_users.md).
 
 ## A limit that comes too late
 
@@ -88,7 +88,7 @@ The million seeds from 2,000,000 on gave nine complaints. One was the last of th
 The referee excuses four things. An independent reading found the first two wider than they need be, and they have not been narrowed yet.
 - An output that the user removed need not be made again, even if the job had finished. Without that last part, 3,000 seeds were clean.
 - After a restore that parts the directories while files wait to be put back, no final check is made. One seed of 3,000 needs that. And files of an earlier history may stay, unnamed, after a run from the start.
-- A count gives away only an output directory that is behind the publisher's present log. One that is ahead of it, or from before the job's last finish, passes for one that its user has changed. The status is then 0, and the referee demands that each wrong file be named.
+- A count gives away only an output directory that is behind the publisher's present log. One that is ahead of it, or that has no count, may pass for one that its user has changed. The status is then 0, and the referee demands that each wrong file be named.
 - If others add to an HDF5 file that a job wrote as it failed, and the job is then resumed without a change, those writes stand. A later change follows them, which may be too late.
 
 The run itself is a sketch there, as are the coordinator's placing of a change and the refusal of a copy whose original still exists. `tests/unit/simulator/tuning_test.cpp` and `tests/launch/test_random_lives.py` run the real ones.

@@ -6,6 +6,10 @@
 
 **Cause.** An input's hash takes its length from the dimension, and only datasets that were written count as replaced by the job.
 
-**Not yet fixed.** Nothing was tried, for lack of time. Hashing only the stored length would cure it, but would change the hashes that finished jobs hold.
+**Fix.** Before such a write is published, `inputs.lengthened` gets the hash that each of those inputs will have once it is padded. An input with that hash counts as replaced by the job. With any other, its user has changed it.
 
-**Test.** An expected failure in `tests/files/test_what_a_path_means.py`.
+**Not chosen.** Hashing only the stored length would hide a user's lengthening, and let a run from the start read the padding. Excusing every variable along the dimension would hide a user's edits.
+
+**Cost.** One more process for each HDF5 input that is written to, and two more readings of each variable that is padded.
+
+**Test.** `test_a_job_that_made_its_input_longer_stays_finished` in `tests/launch/test_own_results.py`.

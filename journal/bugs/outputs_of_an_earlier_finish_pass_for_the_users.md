@@ -6,6 +6,13 @@
 
 **Cause.** A finished job leaves no count among its outputs, so that backup looks like a directory that its user has emptied. Nor does a count give away outputs that are ahead of a restored directory.
 
-**Not yet fixed.** A lasting count would be a hidden file among every job's results. The same command again finds the loss, and computes those files.
+**Fix.** A directory that has been emptied has none of the job's files. One that has some, and no count, was put back. This holds only for a job with tunables: no other has two different finishes, and any other removes its counts when it fails.
+A file that holds an earlier run's values [is known by its hash](../one-history.md#the-files-of-a-failed-job).
 
-**Test.** An expected failure in `tests/launch/test_finished_jobs.py`.
+**Wrong guess.** That it would take a count that outlasts the job.
+
+**What stays.** A backup with none of the job's files is the same as their removal. And if only the job's directory is restored, a file that it had published and that a later command overwrote is like any that was changed afterwards. Both are named.
+
+**Cost.** If you move such a job's output directory away before its end, and copy only some outputs back, it ends with 75, and the same command computes the others again.
+
+**Test.** `test_outputs_that_are_put_back_to_an_earlier_finish_do_not_end_with_zero` in `tests/launch/test_finished_jobs.py`.

@@ -6,6 +6,11 @@
 
 **Cause.** [A list that has lost a file](removed_bad_station_fails_the_job_for_good.md) is dropped whole.
 
-**Not yet fixed.** Nothing was tried. Only the lost names should go.
+**Fix.** A run from the start lists the folder anew, without [what earlier runs added to the list](../own-results.md).
 
-**Test.** An expected failure in `tests/launch/test_open_reruns.py`.
+**Wrong guess.** That dropping only the lost names would do. An added or changed station makes another job, which kept no list at all; so did a failed run that had published a file. A list could also hold the job's own files, if it looked after writing them.
+One test expected the job's own output to be counted, and now expects that it is not.
+
+**Cost.** The command lists those folders before the run.
+
+**Test.** `test_a_rerun_without_one_input_does_not_find_its_own_result` and the five that follow it, in `tests/launch/test_own_results.py`.

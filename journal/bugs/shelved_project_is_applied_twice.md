@@ -6,6 +6,9 @@
 
 **Cause.** [The guard](moved_and_upgraded_job_is_applied_twice.md) takes the file at the old path for the result.
 
-**Not yet fixed.** Nothing was tried. It should go by the hash of the job's write.
+**Fix.** A file is the result if it is in the result's place, has moved with the job's directory, or has the values that the job wrote. See [own results](../own-results.md).
+Two relatives went with it. Any other command in between, even a mistyped one, made the directory forget. And a new folder of inputs was refused if the last one had been removed.
 
-**Test.** An expected failure in `tests/launch/test_open_reruns.py`.
+**Cost.** A run with `--job` and `--checkpoint off` now hashes its outputs.
+
+**Test.** The first three in `tests/launch/test_own_results.py`.
