@@ -61,6 +61,25 @@ It found [ten files that were refused needlessly](bugs/public_files_needlessly_r
 | Four of NumPy's tables | Tessel. They have `#` comments, which pandas takes for rows |
 | Two tables with short rows, and one with a quote that is not closed | Refused, by the line. pandas reads on without a word |
 
+## A third reading
+This followed the [new rule for units](tables-line-by-line.md#the-line-below-the-header), with the same libraries. Files that were made to hang or crash a reader were left out.
+
+| Format | Files that the library reads | Arrays | Files that are equal |
+|---|--:|--:|--:|
+| miniSEED and full SEED | 106 | 181 | 103 |
+| SAC, with its numeric headers | 16 | 1,423 | 16 |
+| SEG-Y; each trace header of segyio's counts as an array | 33 | 2,373 | 32 |
+| Seismic Unix, likewise | 5 | 147 | 5 |
+| MATLAB | 57 | 82 | 54 |
+| NetCDF-3 | 10 | 424 | 9 |
+| NetCDF-4 | 15 | 2,199 | 12 |
+| Plain numbers | 100 | 100 | 100 |
+| CSV | 36 | 73 | 31 |
+
+Each of the 16 others is a case of the table above. pandas's own files were again not read, since its repository is still too large to fetch.
+
+Samples of each text format were also saved again in 370 ways, some with a line of units. None was misread, beyond the empty last column above.
+
 ## Speed
 Processor seconds, the best of three, on a busy machine. Ours is the whole command on one process: it reads the file into `[0..?]` and adds it up. The library's is the same inside a running Python. Sums agreed.
 

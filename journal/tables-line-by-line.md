@@ -44,7 +44,7 @@ A line of units and a first row without values differ only by their words. Five 
 | Judge by spelling: brackets, case, length | The five rules |
 | Know units, and doubt all else | Chosen |
 
-`table_units.cpp` gives one of three verdicts. Units need a known unit above numbers or dates; one that is also a flag, such as `m`, needs a second, or a line with no other text. A row has no text above numbers.
+`table_units.cpp` gives one of three verdicts. Units need a known unit above numbers or dates; one that is also a flag, such as `m`, needs a second, or a line with no other text. Beside a name such as `ST01`, any needs a second. A row has no text above numbers.
 Anything else is refused, and `units=lineN` or `empty_rows=nan` settles it. So the list of units can be incomplete without harm. The option also skips a logger's third line, and pandas's second level.
 
 Wrong guesses: that a line with too few cells could be judged by one word, which dropped `north lost day`. And that an option should name the first row: the refusal would then have to guess which that is.

@@ -13,6 +13,7 @@ That limit was at first also applied to a sparse array on its way to `.npy`; an 
 
 **Still open.** A matrix that is mostly -0, such as `-A`, reads back with +0. So may one that is stored sparsely, if nothing else in its program could tell the sign.
 Listing all those would make the file, and the memory, as large as the dense matrix, and so break every program that writes `-A` or `A * w` for a large `A`.
+That was built, and taken out again. For a tridiagonal `-A` of 2,000 rows the `.npz` grew from 145 kB to 96 MB. With a million rows, which take 72 MB now, the job was refused for needing 8 TB.
 A private member or comment for the signs would serve only Tessel, and the compiler would still have to visit every zero. Neither was built.
 
 **Test.** `tests/files/test_random_read_back.py`. What is open is expected to fail in `tests/files/test_limits_of_formats.py`.

@@ -6,7 +6,7 @@
 
 **Fix.** A job that writes two differently named arrays to one `.npz` is refused. The name is kept with the write, so a resumed job knows it.
 
-**Cost.** A program that overwrote one `.npz` under two names must use one.
+**Cost.** A program that overwrote one `.npz` under two names must use one, also if one is a function's parameter. Sparing parameters would let `fn save(vp, vs)` lose an array.
 
 **Left as it is.** A later run replaces the matrix, as it would a `.npy`. Storing the name in the file would refuse every rerun after a variable was renamed.
 

@@ -222,3 +222,9 @@ def test_the_later_arrays_of_an_npy_file_stay(tessel, tmp_path):
         np.save(file, np.ones(3))
         np.save(file, np.arange(5))
     assert "would be lost" in tessel("run", tessel.write("input m: [0..?] f64\noutput m"), "--interpret", status=1).stderr
+
+
+def test_an_archive_with_the_wrong_ending_keeps_its_other_arrays(tessel, tmp_path):
+    with open(tmp_path / "m.npy", "wb") as file:
+        np.savez(file, m=np.ones(3), other=np.ones(2))
+    assert "would be lost" in tessel("run", tessel.write("input m: [0..?] f64\noutput m"), "--interpret", status=1).stderr

@@ -162,6 +162,8 @@ PLAIN = {
     "a ramp": ("0,1,2\n3,4,5\n", "", [[0, 1, 2], [3, 4, 5]]),
     "an axis": ("0\n0.5\n1\n", "", [[0], [0.5], [1]]),
     "pandas's index": (",a,b\n0,1.5,2\n1,3,4\n", "", "row_names=skip"),
+    "pandas's index between spaces": (" a b\n0 1.5 2\n1 3 4\n", "", "row_names=skip"),
+    "Fortran's title above numbered rows": (" Marrow Basin\n 1 5.5 3\n", "", [[1, 5.5, 3]]),
     "R's row numbers": ('"V1" "V2"\n"1" 1.5 2\n', "", "row_names=skip"),
     "R's row numbers without quotes": ("a\tb\n1\t1.5\t2\n", "", "row_names=skip"),
     "R's numbers as names": ('"5","10"\n1.5,2\n', "", "header=numbers"),

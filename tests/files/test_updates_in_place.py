@@ -439,3 +439,19 @@ def test_a_scalar_dataset_stays_one_and_is_updated_once(tessel, tmp_path, way):
         tessel("run", tessel.write('input dt: [0..1] f64 from "m.h5"\nwrite dt / 2 to "m.h5:dt"'), way, 2, "--job", "job")
         with h5py.File(tmp_path / "m.h5") as file:
             assert file["dt"].shape == () and file["dt"][()] == 0.25
+
+
+@pytest.mark.parametrize("name, shape, expected", [("a", (2, 3), ("time", "x")), ("line/a", (2, 3), ("time", "x")), ("line/a", (3,), ("x",))])
+def test_a_new_variable_gets_unlimited_dimensions_and_those_of_groups_above(tmp_path, name, shape, expected):
+    with netCDF4.Dataset(path := tmp_path / "m.nc", "w") as file:
+        file.createDimension("time", None)
+        file.createDimension("x", 3)
+        file.createVariable("v", "f8", ("time", "x"))[:] = np.ones((2, 3))
+        file.createGroup("line")
+    for value in 1, 2:
+        put(f"{path}:{name}", np.full(shape, value))
+        with netCDF4.Dataset(path) as file:
+            assert file[name].dimensions == expected and (file[name][:] == value).all()
+    put(f"{path}:{name}", np.ones((1, 7)))
+    with netCDF4.Dataset(path) as file:
+        assert file[name].shape == (1, 7) and file["v"].shape == (2, 3)

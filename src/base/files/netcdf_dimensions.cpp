@@ -80,6 +80,10 @@ struct Neighbours {
         if (!is_in_sight || extents.empty() || other.starts_with(kNameless)) continue;
         const bool is_fixed = limits_of(Hdf5Id(hdf5().H5Dget_space(object)))[0] != H5S_UNLIMITED;
         by_length[is_fixed ? extents[0] : length_of(object)].push_back(reference_to(object));
+        if (!is_fixed)
+          unlimited.insert(reference_to(object));
+        else if (std::ranges::count(full_name(name), '/') > std::ranges::count(other, '/') + 1)
+          further_up.insert(reference_to(object));
       } else if (is_in_sight && !has_attribute(object, kChosenDimensions)) {
         const References own = dimensions_of(object);
         if (own.size() == shape.size() && netcdf_shape(object) == shape) of_that_shape.insert(own);
@@ -88,6 +92,7 @@ struct Neighbours {
   }
 
   std::map<std::int64_t, References> by_length;
+  std::set<hobj_ref_t> unlimited, further_up;  // The library would choose none of these.
   std::set<References> of_that_shape;
   int next_number = 0;  // No dimension has this one, or any above it.
 };
@@ -114,12 +119,21 @@ std::vector<Hdf5Id> choose_dimensions(hid_t file, const std::string& name, const
   const auto is_in_doubt = [&](std::int64_t length) {
     return std::ssize(neighbours.by_length[length]) * std::ranges::count(shape, length) > 1;
   };
-  if (std::ranges::none_of(shape, is_in_doubt)) return {};
+  // A variable grows with an unlimited dimension, so one length is too little to go by.
+  const bool has_a_model = neighbours.of_that_shape.size() == 1 && shape.size() > 1;
+  const auto would_be_missed = [&](std::int64_t length) {
+    return std::ranges::any_of(neighbours.by_length[length], [&](hobj_ref_t dimension) {
+      return neighbours.further_up.contains(dimension) ||
+             (has_a_model && neighbours.unlimited.contains(dimension));
+    });
+  };
+  if (std::ranges::none_of(shape, is_in_doubt) && std::ranges::none_of(shape, would_be_missed))
+    return {};
   std::vector<Hdf5Id> chosen;
   for (std::size_t d = 0; d < shape.size(); ++d) {
     const References& fitting = neighbours.by_length[shape[d]];
     // Nothing tells along which of two dimensions a vector lies.
-    if (neighbours.of_that_shape.size() == 1 && shape.size() > 1)
+    if (has_a_model)
       chosen.push_back(follow(file, neighbours.of_that_shape.begin()->at(d)));
     else if (!fitting.empty() && !is_in_doubt(shape[d]))
       chosen.push_back(follow(file, fitting[0]));

@@ -109,6 +109,10 @@ Type expect_whole_update(const Location& output, const Declared& array, const In
   for (const Intake& intake : intakes)
     if (intake.is_by_place) element = named_like(element, intake.element);
   for (const Intake& intake : intakes) {
+    if (!intake.is_own && intake.format != format_of(output) && intake.format != Format::npy)
+      refuse(output,
+             "the program has read it in another format than its name says, and all else that it "
+             "holds would be lost. Write to another file");
     if (!intake.is_own && !has_fields(element, intake.fields)) refuse_to_lose(output, "columns");
     if (intake.part == Intake::Part::all) continue;
     if (!has_room_for(array, intake) || (intake.part == Intake::Part::chosen && !was_read_whole))

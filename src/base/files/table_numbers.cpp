@@ -142,7 +142,8 @@ bool is_bare_integer(std::string_view cell) {
 }
 
 /// pandas and R leave the column of the rows' names or numbers without a name. R may give it no
-/// cell either. Such a header is told from a title by quotes, by its separators, or as V1 V2.
+/// cell either. Such a header is told from a title by quotes, by its separators, as V1 V2, or by
+/// the space that follows pandas's empty name.
 void expect_no_row_names(TopLines& top, std::size_t index, const TableLayout& layout) {
   const auto rows = top.sample_from(index);
   while (index > 0 && is_blank(top.at(index - 1)->text)) --index;
@@ -158,7 +159,10 @@ void expect_no_row_names(TopLines& top, std::size_t index, const TableLayout& la
   };
   const bool is_list = named > 1 && layout.separator != ' ' &&
                        above.find(std::string{layout.separator, ' '}) == kNone;
-  if (names[0].empty() || names[0] == "V1" || is_quoted ||
+  const bool lacks_first_name = layout.separator == ' ' && above.find_first_not_of(' ') == 1 &&
+                                !row.starts_with(' ') &&
+                                is_bare_integer(row.substr(0, row.find(' ')));
+  if (names[0].empty() || lacks_first_name || names[0] == "V1" || is_quoted ||
       (is_list && !names.back().empty() && std::ranges::any_of(rows, ends_in_a_value)))
     throw Malformed(fmt::format(
         "line {} has no name for the first column, which may only number the rows, as pandas and R "
