@@ -6,7 +6,7 @@ import netCDF4
 import numpy as np
 import pytest
 
-from lives import on_one_and_on_two
+from lives import ONE_MACHINE, on_one_and_on_two, run_and_kill
 
 UPDATING = "param step = 1\ninput m: [0..4] f64\nassert step > 0\nm += step\noutput m"
 STACKING = """tunable gain = 1
@@ -148,3 +148,14 @@ def test_a_job_that_made_its_input_longer_stays_finished(tessel, tmp_path, machi
         file["b"][4] = 7
     changed = run(tessel, *machines, status=None)
     assert (changed.returncode, changed.stdout) == ((0, "5\n") if "--save-period" in machines else (75, ""))
+
+
+def test_another_option_does_not_replace_a_result_that_came_of_steering(held):
+    held.write("tunable step = 1\nvar u: [0..9] int\niterate k in 0..200 { u += step + held(k) }\noutput u")
+    run_and_kill(held, 1, *ONE_MACHINE)
+    held.allow()
+    held.submit(*ONE_MACHINE, "--set=step=2").wait()
+    assert "`step` = 2" in held.submit(*ONE_MACHINE, "--no-fusion").wait(75).stderr and 200 < np.load(held.out / "u.npy")[0] < 400
+    for options in ["--set=step=3"], ["--no-fusion"]:
+        held.submit(*ONE_MACHINE, *options).wait()
+        assert np.load(held.out / "u.npy")[0] == 600

@@ -26,6 +26,31 @@ bool has_same_inputs(const Request& request) try {
   return false;
 }
 
+/// A run from the start has the last values throughout, and so would put another result in place of
+/// one that came of a change. A loop's limit gives the same either way.
+void require_no_steered_result(const Request& request, const Json& earlier) {
+  const Ledger ledger(request.job_folder);
+  const job::Changes changes = life::changes_in(ledger.book());
+  const life::Values latest = life::latest_values(earlier.at("parameters"), changes);
+  const auto is_limit = [&](const auto& one) { return request.limits.contains(one.first); };
+  const auto steered = std::ranges::find_if(changes, [&](const job::Change& change) {
+    return change.applied.value_or(0) > 0 && !std::ranges::all_of(change.values, is_limit) &&
+           !life::new_values(change.values, earlier.at("parameters")).empty();
+  });
+  if (steered == changes.end() || !life::new_values(request.wishes(), latest).empty() ||
+      places_in(earlier) != places_in(describe(request)) || !has_same_inputs(request))
+    return;
+  const std::vector<job::Output> writes = job::last_writes(written_so_far(ledger).contents);
+  if (files::no_longer_held(writes).size() == writes.size()) return;
+  throw Refusal(fmt::format(
+      "the job finished earlier, after a change to {} at iteration {}. With another option or "
+      "build "
+      "it would run from the start without that history, and replace its results. Choose another "
+      "--output, or remove {} to do that",
+      life::describe_values(steered->values), steered->applied.value_or(0),
+      ledger.folder()->path()));
+}
+
 void keep_tunables(Request& request, const Json& earlier) {
   life::Values kept = life::latest_values(earlier.at("parameters"),
                                           life::changes_in(node::book_in(request.job_folder)));
@@ -131,6 +156,7 @@ void begin_another_job(Request& request, const std::optional<Json>& earlier, boo
   std::optional<OwnResults> results;
   if (earlier) results.emplace(request, *earlier).require_first_inputs();
   const bool is_alike = earlier && is_same_computation(request, *earlier);
+  if (is_alike && has_finished) require_no_steered_result(request, *earlier);
   if (is_alike) keep_tunables(request, *earlier);
   if (earlier && is_same_build && !has_used_keys(ledger))
     node::note_places(*ledger.folder(), places_in(*earlier), places_after_move(request, *earlier));
