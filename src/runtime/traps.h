@@ -26,7 +26,9 @@ struct Trap {
 
 /// The error of a failed check.
 struct Trapped : UserError {
-  using UserError::UserError;
+  explicit Trapped(const std::string& message, bool is_about_a_file = false)
+      : UserError(message), is_about_a_file(is_about_a_file) {}
+  bool is_about_a_file;  // That a member could not read.
 };
 
 /// The note that says at which index of a sweep something failed. There is none for 0..1, which is

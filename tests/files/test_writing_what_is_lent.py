@@ -52,6 +52,22 @@ def test_a_link_never_gives_the_old_values_of_a_file_that_was_written(run):
     assert "Use one name for both" in result.stderr if run.is_lent else result.stdout == "0\n"
 
 
+@pytest.mark.parametrize("loops", ["each s in 0..1 { BODY }", "each s in 0..1 { each t in 0..1 { BODY } }"])
+def test_nor_to_a_member(run, loops):
+    add_links(run.data)
+    body = 'var v: [0..100] f64; write u to "m.npy"; read v from "here/m.npy"; print mean(v)'
+    result = run(loops.replace("BODY", body), status=int(run.is_lent))
+    assert "Use one name for both" in result.stderr if run.is_lent else result.stdout == "0\n"
+
+
+def test_nor_does_an_external_link(tessel, tmp_path):
+    with h5py.File(tmp_path / "shot.h5", "w") as shot, h5py.File(tmp_path / "survey.h5", "w") as survey:
+        shot["d"], survey["shot"] = np.ones(5), h5py.ExternalLink("shot.h5", "/d")
+    program = tessel.write('each s in 0..1 { var v: [0..5] f64; write v to "shot.h5:d"; read v from "survey.h5:shot"; print sum(v) }')
+    result = tessel("run", program, status=1)
+    assert "shot.h5" in result.stderr and not result.stdout
+
+
 def test_a_member_reads_back_a_table_in_the_order_of_its_old_columns(run):
     (run.data / "t.csv").write_text("y,x\n2,1\n")
     member = 'write t to "t.csv"\ninput cells: [0..1, 0..2] f64 from "t.csv"\nprint cells[0, 0]'

@@ -24,6 +24,13 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kPageWrites = 256;
 
+[[noreturn]] void refuse_second_name(const std::string& link, const std::string& written) {
+  throw UserError(fmt::format(
+      "cannot read {}: it is a link to {}, which the job wrote. Use one name for both, so that "
+      "the file is kept for reading back",
+      link, written));
+}
+
 }  // namespace
 
 const std::vector<WrittenFiles::Page>& WrittenFiles::snapshot() {
@@ -159,10 +166,7 @@ files::Location WrittenFiles::begin_read(const files::WriteTable::Meant& meant) 
   if (write->is_kept) {
     own.path = find_intact(*write);
   } else if (host_.outlet()) {
-    throw UserError(fmt::format(
-        "cannot read {}: it is a link to {}, which the job wrote. Use one name for both, so that "
-        "the file is kept for reading back",
-        location.path, file.path));
+    refuse_second_name(location.path, file.path);
   } else if (const auto stage = files::Stage::find(write->file);
              stage && stage->size_of(write->file.name)) {
     own.path = stage->path(write->file.name);
@@ -234,6 +238,18 @@ void WrittenFiles::note_input(const files::Location& location) {
     inputs_.stamps[{entry, ""}] =
         inputs_.stamps[{entry, files::full_name(location.meant_dataset())}] = stamp;
   inputs_.paths.insert(location.path);
+  refuse_links_to_written(location);
+}
+
+void WrittenFiles::expect_unwritten(const files::Location& input) {
+  if (is_resident_) return;  // Its caller may have changed any file.
+  identify_if_lent(input.path);
+  if (table_.last_write_to(input) != 0)
+    refuse_second_name(input.path, files_.at(entry_of(input.path)).path);
+  refuse_links_to_written(input);
+}
+
+void WrittenFiles::refuse_links_to_written(const files::Location& location) {
   const std::string text = to_string(location) + ":" + location.name;
   if (hdf5_inputs_.emplace(text, location).second) unfollowed_.push_back(text);
   // That starts a process, which a job that only reads can do without.

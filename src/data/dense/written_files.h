@@ -81,6 +81,8 @@ class WrittenFiles {
   files::Location begin_read(const files::WriteTable::Meant& meant);
   void end_read() { folder_.reset(); }
   void note_input(const files::Location& location);
+  /// Refuses an input that a member has read, if it leads to one of the job's own files.
+  void expect_unwritten(const files::Location& input);
   void note_intake(const std::string& path, files::Intake intake);
 
   /// These go round each write.
@@ -115,6 +117,7 @@ class WrittenFiles {
   void identify(const std::string& path);
   void identify_if_lent(const std::string& path);
   std::string entry_of(const std::string& path) const;
+  void refuse_links_to_written(const files::Location& location);
   void follow_links();
   std::uint64_t stamp_for_publisher(const files::Location& location) const;
   bool has_caller_changed(const std::string& path);

@@ -40,9 +40,10 @@ struct Printed {
 };
 struct Opened {
   std::int64_t member = 0;
-  files::Location location;             // As a write would spell it.
-  std::optional<files::Intake> intake;  // If it has been read. The location is then only its path.
-  TESSEL_FIELDS(member, location, intake)
+  files::Location location;              // As a write would spell it.
+  std::optional<files::Intake> intake;   // If it has been read. The location is then only its path.
+  std::optional<files::Location> input;  // What it was given, if that passed for the user's own.
+  TESSEL_FIELDS(member, location, intake, input)
 };
 struct Searched {
   std::int64_t member = 0;
@@ -75,8 +76,10 @@ using Event = std::variant<Printed, Opened, job::Input, Wrote, Failed, Searched>
 
 inline void relocate(std::vector<Event>& events, const files::Relocation& moved) {
   for (Event& event : events) {
-    if (auto* opened = std::get_if<Opened>(&event))
+    if (auto* opened = std::get_if<Opened>(&event)) {
       opened->location.path = moved(opened->location.path);
+      if (opened->input) opened->input->path = moved(opened->input->path);
+    }
     if (auto* input = std::get_if<job::Input>(&event)) input->path = moved(input->path);
     if (auto* wrote = std::get_if<Wrote>(&event))
       wrote->location.path = moved(wrote->location.path);

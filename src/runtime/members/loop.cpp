@@ -155,7 +155,10 @@ void Loop::apply(Contribution contribution) {
           if (is_first) worker_.host.print(number, printed.line);
           worker_.host.passed_line(number);
         },
-        [&](Opened& opened) { refuse_other_members_file(opened, writes_before); },
+        [&](Opened& opened) {
+          refuse_other_members_file(opened, writes_before);
+          if (opened.input) refuse_link_to_written(*opened.input);
+        },
         [&](Searched& searched) { refuse_other_members_file(searched, writes_before); },
         [&](job::Input& input) {
           worker_.inputs.adopt_from(Rank(contribution.report.leader), input);
@@ -165,7 +168,7 @@ void Loop::apply(Contribution contribution) {
           if (!failed.unread_input.empty())
             blame_if_only_it_lacks(worker_, Rank(contribution.report.leader + failed.origin),
                                    failed.unread_input, failed.error);
-          throw Trapped(failed.error);
+          throw Trapped(failed.error, !failed.unread_input.empty());
         });
   }
   apply_to_values(contribution.report);
@@ -206,6 +209,14 @@ void Loop::refuse_other_members_file(const Searched& searched, std::int64_t writ
   if (name.empty()) return;
   throw Trapped(tree::in_member(tree::looks_for_other_members_file(name), body_.boundary.index_name,
                                 kernel::range_index(terms_->range, searched.member)));
+}
+
+void Loop::refuse_link_to_written(const files::Location& input) {
+  if (position_.earlier_writes < 0) return;
+  dense::from_rank_0(worker_.team, [&] {
+    expect_unwritten(worker_, input);
+    return std::string();
+  });
 }
 
 std::int64_t Loop::writes() const {

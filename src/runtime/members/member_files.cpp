@@ -39,6 +39,7 @@ FileToRead MemberFiles::choose(Question question, const files::Location& as_outp
     own().table.expect_found(meant);
   Opened opened{member_, as_output};
   if (!answer.file.is_input) opened.location.name_dataset(answer.file.location.named_dataset());
+  if (answer.file.is_input) opened.input = answer.file.location;
   events_.emplace_back(std::move(opened));
   if (!answer.error.empty()) throw UserError(answer.error);
   const std::string& found = answer.file.is_input ? answer.file.location.path : answer.file.asked;
@@ -92,6 +93,10 @@ void MemberFiles::write(Wrote write) {
   if (worker_.team.rank() == 0) events_.emplace_back(std::move(write));
 }
 
+void MemberFiles::note_input(const files::Location& input) {
+  events_.emplace_back(Opened{.member = member_, .location = input, .input = input});
+}
+
 void MemberFiles::note_intake(const std::string& path, const files::Intake& intake) {
   events_.emplace_back(Opened{member_, {path}, intake});
 }
@@ -141,6 +146,11 @@ Answer answer_member(Worker& worker, const Question& question) try {
 
 void note_opened(Worker& worker, const Opened& opened) {
   if (opened.intake) note_intake(worker, opened.location.path, *opened.intake);
+}
+
+void expect_unwritten(Worker& worker, const files::Location& input) {
+  if (worker.member_files != nullptr) return worker.member_files->note_input(input);
+  worker.written.expect_unwritten(input);
 }
 
 bool has_changed(Worker& worker, const Opened& opened, std::int64_t after, std::int64_t last) {

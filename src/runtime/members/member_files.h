@@ -29,6 +29,7 @@ class MemberFiles {
   void note_intake(const std::string& path, const files::Intake& intake);
 
   /// For an `each` inside the member.
+  void note_input(const files::Location& input);
   std::int64_t events() const { return std::ssize(events_); }
   const files::WrittenNames& written() { return own().names; }
   const files::WriteTable& table() { return own().table; }
@@ -63,6 +64,8 @@ class MemberFiles {
 Answer answer_member(Worker& worker, const Question& question);
 /// When the member's turn comes.
 void note_opened(Worker& worker, const Opened& opened);
+/// Only then does the job know of the writes before it, and only the job can follow all links.
+void expect_unwritten(Worker& worker, const files::Location& input);
 /// Whether a write after the one number, up to the other, changed what the member would find.
 bool has_changed(Worker& worker, const Opened& opened, std::int64_t after, std::int64_t last);
 
