@@ -1,4 +1,4 @@
-# A raised limit loses an earlier write
+# A raised limit lost an earlier write
 
 **Found by.** A check of a fix.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The early write is before the checkpoint, and the first end's has replaced it.
 
-**Not yet fixed.** Nothing was tried. A finish could keep the files that its end replaces, as a failure does.
+**Fix.** The command goes on by itself, as for any early output that is gone, and prints no line twice. We had meant to keep the files that an end replaces. But nearly every job replaces one, and a dataset cannot be kept by a link.
 
-**Test.** An expected failure in `tests/launch/test_finished_jobs.py`.
+**Cost.** That job is computed again.
+
+**Test.** `test_a_write_that_only_the_first_end_replaced_is_computed_again` in `tests/launch/test_late_changes.py`.

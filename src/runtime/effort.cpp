@@ -63,6 +63,14 @@ bool split_long_iteration(Worker& worker, const plan::Iteration& step) {
   return true;
 }
 
+bool heeds_the_clock(const Progress& progress, const plan::Iteration& step) {
+  using enum plan::Iteration::Clock;
+  // Nothing replaces the job's start, and a trip that has been split has no way back to lose.
+  const std::int64_t start = progress.splits.trip_start;
+  return step.clock == always ||
+         (step.clock == if_it_costs_no_way_back && (start == 0 || start < progress.iterations));
+}
+
 bool may_save_by_the_clock(Worker& worker, const plan::Iteration& step) {
   return !worker.plan.externs.empty() || effort_worth_a_save_ns(worker, step) <=
                                              1e9 * double(worker.progress.splits.first_period_s);

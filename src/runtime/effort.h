@@ -19,6 +19,8 @@ void add_effort(Worker& worker, const plan::Step& step);
 /// save would cost a small part of it. Returns whether it did.
 bool split_long_iteration(Worker& worker, const plan::Iteration& step);
 
+bool heeds_the_clock(const Progress& progress, const plan::Iteration& step);
+
 /// Not if more is live than a period's work is worth, since a large history may not even fit in
 /// scratch. That is left to splits, unless extern functions hide the work from those.
 bool may_save_by_the_clock(Worker& worker, const plan::Iteration& step);

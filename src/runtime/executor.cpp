@@ -28,7 +28,12 @@ Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instance
 void Executor::run(Meter& meter) try {
   Progress& progress = worker_.progress;
   job::Whereabouts* const whereabouts = worker_.host.whereabouts();
-  if (!progress.is_at_a_split() && progress.interim == 0) make_due_changes();
+  if (progress.next.value > 0) {
+    const plan::Step& saved = worker_.plan.steps.items[progress.next.value - 1];
+    if (const auto* end = std::get_if<plan::Iteration>(&saved.action)) note_end_of_trip(*end);
+  }
+  note_save();
+  if (!progress.is_inside_a_trip()) make_due_changes();
   const std::size_t end = worker_.plan.steps.size();
   while (progress.next.value < end && !(is_survey_ && progress.iterations > 0)) {
     const plan::StepId step = progress.next;
@@ -49,6 +54,13 @@ void Executor::run(Meter& meter) try {
     if (progress.iterations > iterations) meter.end_iteration();
   }
   worker_.traps.check_now();
+} catch (const UserError& error) {
+  // No tunable mends a file, so none should take the job back.
+  const auto* trapped = dynamic_cast<const Trapped*>(&error);
+  if ((trapped == nullptr || trapped->is_about_a_file) &&
+      !std::holds_alternative<plan::Fail>(worker_.plan.steps[current_].action))
+    note_trip({});
+  throw;
 } catch (const std::bad_alloc&) {
   Diagnostic diagnostic = instances_.out_of_memory();
   if (const std::vector<Span>& spans = worker_.plan.steps[current_].spans; !spans.empty())
@@ -159,11 +171,13 @@ void Executor::execute(const plan::Iteration& iteration) {
   if (!progress.pass(marks) && !(may_split && split_long_iteration(worker_, iteration))) {
     if (marks == outer_trip)
       make_due_changes();
-    else if (may_split && kept_[current_].overdue.is_save_overdue(worker_) &&
+    else if (takes_snapshots_ && heeds_the_clock(progress, iteration) &&
+             kept_[current_].overdue.is_save_overdue(worker_) &&
              may_save_by_the_clock(worker_, iteration))
       save_interim(iteration);
     return;
   }
+  note_end_of_trip(iteration);
   if (iteration.marks == outer_trip)
     progress.passes = {progress.iterations, progress.iterations - progress.passes.last_end};
   // A loop that has no rounds would otherwise run to its end before anyone heard of a trap.
@@ -189,10 +203,25 @@ void Executor::execute(const plan::Members& members) {
   if (worker_.frame.get<bool>(members.done)) make_due_changes();
 }
 
+void Executor::note_trip(const job::LastTrip& trip) {
+  if (std::exchange(trip_, trip) != trip) worker_.host.note_trip(trip);
+}
+
+void Executor::note_end_of_trip(const plan::Iteration& iteration) {
+  note_trip({trip_.saved_since, iteration.leaves_loop});
+}
+
+void Executor::note_save() {
+  const Progress& progress = worker_.progress;
+  if (progress.is_inside_a_trip()) note_trip({progress.splits.trip_start});
+}
+
 /// Those that a checkpoint holds are reported again, since the first report may have been lost.
 void Executor::make_due_changes() {
-  const Progress& progress = worker_.progress;
+  Progress& progress = worker_.progress;
   if (progress.members_began != 0) return;  // All members see the same values.
+  progress.splits.trip_start = progress.iterations;
+  note_trip({.has_left_loop = trip_.has_left_loop});
   for (const job::Change& change : worker_.host.changes().subspan(changes_made_)) {
     // With mixed backups it may first have been made after its place, and a replay must do the
     // same.
@@ -212,6 +241,7 @@ void Executor::make_due_changes() {
 job::Snapshot Executor::begin_save(const plan::Iteration& iteration) {
   constexpr std::int64_t kMostExcused = 8;
   worker_.traps.settle_for_save();  // Or this checkpoint would replace the last good one.
+  note_save();
   const std::int64_t now = worker_.progress.iterations;
   excused_until_ = now + std::min(kMostExcused, (now - std::exchange(last_save_, now)) / 4);
   if (excused_until_ > now) worker_.team.endpoint().excuse_absences(std::chrono::milliseconds(250));

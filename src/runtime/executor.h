@@ -52,6 +52,10 @@ class Executor {
   void execute(const plan::Return& result);
   void execute(const plan::Iteration& iteration);
   void make_due_changes();
+  void note_trip(const job::LastTrip& trip);
+  void note_end_of_trip(const plan::Iteration& iteration);
+  /// Of the point at which it is saved, or has resumed.
+  void note_save();
   void execute(const plan::Declare& declare);
   void execute(const plan::Release& release);
   void execute(const plan::Alias& alias);
@@ -93,6 +97,7 @@ class Executor {
   const bool is_survey_ = worker_.job.survey, takes_snapshots_ = worker_.host.takes_snapshots();
   const bool forgets_ = forgets_all();
   std::size_t changes_made_ = 0;
+  job::LastTrip trip_;
   plan::StepId current_;
   std::int64_t last_save_ = 0, excused_until_ = 0;  // Iterations.
   IdVector<plan::StepId, Kept> kept_;

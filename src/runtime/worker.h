@@ -74,9 +74,10 @@ struct Course {
 struct Progress : Course {
   struct Splits {
     std::int64_t first_period_s = 0;
-    std::int64_t effort_ns = 0;  // Whole, since steps that overlap add theirs in either order.
-    std::int64_t last = -1;      // Its iteration.
-    std::int64_t count = 0;      // The iterations that effort has ended, or a member's own loops.
+    std::int64_t effort_ns = 0;   // Whole, since steps that overlap add theirs in either order.
+    std::int64_t last = -1;       // Its iteration.
+    std::int64_t count = 0;       // The iterations that effort has ended, or a member's own loops.
+    std::int64_t trip_start = 0;  // The last iteration after which a tunable could change.
   };
   Splits splits;
   std::int64_t interim = 0;  // As in job::Point.
@@ -88,6 +89,8 @@ struct Progress : Course {
   std::int64_t trips() const { return iterations - splits.count; }
   /// Of the iteration that has just ended. The passes take it that no tunable changes at a split.
   bool is_at_a_split() const { return iterations == splits.last; }
+  /// Of the point at which the job is being saved, or has resumed. No tunable can change there.
+  bool is_inside_a_trip() const { return is_at_a_split() || interim > 0 || members_began != 0; }
 
   /// Takes note of a trip. Returns whether it has ended an iteration.
   bool pass(plan::Iteration::Marks marks);

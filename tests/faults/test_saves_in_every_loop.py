@@ -60,7 +60,6 @@ def test_a_lower_step_mends_a_slow_trip_that_has_gone_wrong(tessel):
     assert tessel(*command, "--set", "step=1").stdout == "80\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lower_dt_read_into_a_let_cannot_mend_its_trip.md")
 def test_also_if_the_trip_reads_it_only_at_its_start(tessel):
     program = write(tessel, """tunable step = 2
         var u: [0..1] int

@@ -449,7 +449,6 @@ def test_that_a_job_would_meet_its_own_result_goes_by_what_it_will_read(tessel, 
     assert "c/model.npy" in run(tessel, "--input", "c", "--output", "c", status=75).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/raised_solver_limit_on_one_machine_starts_over.md")
 def test_a_while_on_one_machine_goes_on_when_its_limit_is_raised(held):
     held.write("tunable limit = 130\nvar u: [0..9] int\nvar k = 0\niterate while k < limit { u += 1 + held(k); k += 1 }\nprint max(u)")
     run_and_kill(held, 1, *ONE_MACHINE)
@@ -476,7 +475,6 @@ def test_a_raised_inner_limit_of_plain_loops_counts(tessel):
     assert run(tessel, *SIMULATED, "--set=n=100").stdout == "200\n"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/raised_limit_loses_an_earlier_write.md")
 def test_an_early_write_comes_back_if_the_new_end_does_not_replace_it(tessel, tmp_path):
     tessel.write('tunable n = 130\nvar u: [0..9] int\nwrite u to "u.npy"\niterate k in 0..n { u += 1 }\nif max(u) < 135 { write u to "u.npy" }')
     run(tessel, *SIMULATED)

@@ -151,6 +151,8 @@ class Host {
   /// The same on every worker. Each worker reports each when it comes to it, also in a replay.
   virtual std::span<const Change> changes() const { return {}; }
   virtual void applied(std::size_t /*change*/, std::int64_t /*iteration*/) {}
+  /// Whenever it changes.
+  virtual void note_trip(const LastTrip& /*trip*/) {}
   /// Every worker gives those that its checkpoint holds. It returns only if `changes` has them.
   virtual void expect_changes(const Changes& /*made*/, const std::function<void()>& /*progress*/) {}
 

@@ -59,12 +59,22 @@ inline std::size_t count_alike(std::span<const Change> some, std::span<const Cha
   return std::ranges::mismatch(some, others, are_alike).in1 - some.begin();
 }
 
+/// What a change to a job that has ended must know of its last trip. An `each` counts as one trip.
+struct LastTrip {
+  /// If it was saved in mid-course and has not ended: the iteration after which it began.
+  std::optional<std::int64_t> saved_since;
+  bool has_left_loop = false;  // The last that has ended did so by `break` or `return`.
+  bool operator==(const LastTrip&) const = default;
+  TESSEL_FIELDS(saved_since, has_left_loop)
+};
+
 /// The last lines of a job that has ended, which a change takes back: those after its last
 /// iteration if it has finished, and after its last save if it has failed.
 struct ClosingLines {
   std::int64_t count = 0, bytes = 0;
   std::int64_t end = 0;  // The number after the last one's, if there are any.
-  TESSEL_FIELDS(count, bytes, end)
+  LastTrip trip;
+  TESSEL_FIELDS(count, bytes, end, trip)
 };
 
 }  // namespace tessel::job

@@ -215,9 +215,12 @@ std::optional<life::Lasting> LedgerWriter::before(const job::ClosingLines& closi
 void LedgerWriter::add_end(const Outcome& outcome, Durability durability) const {
   const life::Book& book = ledger_->book();
   if (const auto& closing = outcome.summary.closing_lines;
-      closing && outcome.status != ExitStatus::try_later)
+      closing && outcome.status != ExitStatus::try_later) {
+    if (closing->trip != job::LastTrip{})
+      book.add(request_.run, life::Trip{begun_.turn, closing->trip}, durability);
     if (const std::optional<life::Lasting> lasting = before(*closing))
       book.add(request_.run, *lasting, durability);
+  }
   if (outcome.status != ExitStatus::done) {
     const JobState state =
         was_finished_ ? JobState::finished : state_after(outcome, request_.saves());

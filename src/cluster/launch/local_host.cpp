@@ -48,6 +48,11 @@ void LocalHost::applied(std::size_t change, std::int64_t iteration) {
   if (rank_ == 0) node::tell(channel_, says::Applied{change, iteration});
 }
 
+void LocalHost::note_trip(const job::LastTrip& trip) {
+  if (std::exchange(saved_since_, trip.saved_since) != trip.saved_since && rank_ == 0)
+    node::tell(channel_, says::Closing{{.trip = trip}});
+}
+
 void LocalHost::profiled(const job::Summary& so_far) {
   node::tell(channel_, says::Profiled{so_far});
 }

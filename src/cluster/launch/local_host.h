@@ -50,6 +50,7 @@ class LocalHost final : public job::Host {
   void save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,
                     const std::function<void()>&) override;
   bool is_save_overdue() const override;
+  void note_trip(const job::LastTrip& trip) override;
   void finished(const job::Summary& summary) override;
 
  private:
@@ -63,6 +64,7 @@ class LocalHost final : public job::Host {
   int workers_;
   const RestartPoints* points_;
   job::Whereabouts& whereabouts_;
+  std::optional<std::int64_t> saved_since_;  // As in job::LastTrip.
   std::optional<TileWriter> tile_writer_;
   std::string last_folder_;
   std::chrono::steady_clock::time_point next_report_;

@@ -159,7 +159,7 @@ class LocalRun {
                  "the job had printed its last lines before it was killed, so the change came too "
                  "late. The same command makes it after the last iteration"};
     if (outcome.status != ExitStatus::try_later && !request_.tunables.empty())
-      outcome.summary.closing_lines = points_->later_lines();
+      outcome.summary.closing_lines.emplace(points_->later_lines()).trip = trip_;
     if (outcome.status == ExitStatus::done &&
         !(writer_.settle_log() && writer_.record_end(outcome)))
       outcome = {ExitStatus::try_later,
@@ -237,6 +237,7 @@ class LocalRun {
         [&](const says::Read& read) { points_->note_input(read.inputs.at(0)); },
         [&](const says::Stored& stored) { hear_stored(index, stored); },
         [&](const says::Applied& applied) { hear_applied(applied); },
+        [&](const says::Closing& closing) { trip_ = closing.lines.trip; },
         [&](const says::Drafting& drafting) { outputs_.note_folder(drafting.folder); },
         [&](const says::Wrote& wrote) {
           if (writer_.has_lost_directory()) return end({ExitStatus::try_later, kRemoved});
@@ -366,6 +367,7 @@ class LocalRun {
   std::vector<net::Wait> waits_;
   std::optional<Outcome> outcome_;
   job::Summary profile_;  // So far.
+  job::LastTrip trip_;
   std::string failure_;
   std::int64_t last_line_ = -1;
   std::optional<says::Failed> coming_failure_;  // It waits for the lines that come before it.
@@ -374,13 +376,18 @@ class LocalRun {
   int idle_seconds_ = 0;  // Since the last line.
 };
 
-Outcome run_workers(const Request& request, const Work& work, FileDescriptor door) {
+Outcome run_workers(const Request& request, const Work& work, FileDescriptor door,
+                    std::size_t shown_bytes) {
   // A job that has a log needs no terminal.
   if (request.job_folder) std::signal(SIGHUP, SIG_IGN);
   LedgerWriter writer(request);
   door.close();
   Display display(request);
-  writer.on_shown([&](const std::string& text) { display.print(text); });
+  writer.on_shown([&](const std::string& text) {
+    const std::size_t old = std::min(shown_bytes, text.size());
+    shown_bytes -= old;
+    display.print(text.substr(old));
+  });
   const Outcome outcome = LocalRun(request, work, writer, display).run();
   for (const Json& event : writer.end(outcome)) display.event(event);
   return outcome;
@@ -388,12 +395,12 @@ Outcome run_workers(const Request& request, const Work& work, FileDescriptor doo
 
 }  // namespace
 
-Outcome run_locally(const Request& request, FileDescriptor door) {
-  return run_workers(request, nullptr, std::move(door));
+Outcome run_locally(const Request& request, FileDescriptor door, std::int64_t shown_bytes) {
+  return run_workers(request, nullptr, std::move(door), shown_bytes);
 }
 
 Outcome run_locally(const Request& request, const Work& work) {
-  return run_workers(request, work, {});
+  return run_workers(request, work, {}, 0);
 }
 
 }  // namespace tessel::launch

@@ -10,7 +10,7 @@ namespace tessel::launch {
 /// process, and all are gone when it returns.
 ///
 /// `door` is the directory's, and is released once the job's state is written.
-Outcome run_locally(const Request& request, FileDescriptor door = {});
+Outcome run_locally(const Request& request, FileDescriptor door = {}, std::int64_t shown_bytes = 0);
 
 /// The same for a job without a directory, whose workers do this in place of `runtime::run`. They
 /// are forked, so they see all of this process's memory.

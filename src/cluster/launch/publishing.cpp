@@ -146,11 +146,13 @@ Outcome unpublished(const std::runtime_error& error, bool can_resume) {
   if (dynamic_cast<const files::Changed*>(&error)) return {ExitStatus::try_later, error.what()};
   if (dynamic_cast<const UserError*>(&error)) return {ExitStatus::mistake, error.what()};
   const bool is_lost = dynamic_cast<const files::LostOutput*>(&error);
-  return {ExitStatus::try_later, fmt::format("the job has finished, but {}{}. The same command {}",
-                                             is_lost ? "" : "it ", error.what(),
-                                             !can_resume ? "runs it again"
-                                             : is_lost   ? "computes that again"
-                                                       : "tries that again, and computes nothing")};
+  return {.status = ExitStatus::try_later,
+          .message = fmt::format("the job has finished, but {}{}. The same command {}",
+                                 is_lost ? "" : "it ", error.what(),
+                                 !can_resume ? "runs it again"
+                                 : is_lost   ? "computes that again"
+                                             : "tries that again, and computes nothing"),
+          .lacks_output = is_lost};
 }
 
 void PublishedLog::start_with(const std::vector<job::Output>& standing) {

@@ -45,6 +45,11 @@ void Records::shorten_log(const life::Lasting& length) {
   ledger_.folder()->replace(Ledger::kLogLength, shorter.text());
 }
 
+bool Records::has_all_inputs() {
+  return !missing_input(ledger_) && outdated_inputs(request_).empty() &&
+         changed_among(ledger_.inputs().read(), request_).empty();
+}
+
 bool Records::has_restart_point() { return RestartPoints::is_one_in(*ledger_.folder()); }
 
 void Records::say(const std::string& text) { Display(request_).say(text); }

@@ -23,6 +23,7 @@ class Records final : public life::Records {
   life::Values first_values() override { return request_.job.parameters; }
   void set_first_values(const life::Values& values) override;
   void shorten_log(const life::Lasting& length) override;
+  bool has_all_inputs() override;
   bool has_restart_point() override;
   void say(const std::string& text) override;
 

@@ -47,11 +47,12 @@ struct CallerAddress {
 struct Request {
   job::Job job;  // Its paths are absolute. Zero processes or tiles leave the choice to `settle`.
   std::string program;
-  std::vector<SourceFile> sources;   // It, and then what it imports, but for the library.
-  std::vector<std::string> command;  // The words after `tessel`.
-  std::string variable_table;        // If it saves.
-  std::set<std::string> tunables;    // Those that the program declares.
-  life::Limits limits;               // Those of them that end loops.
+  std::vector<SourceFile> sources;          // It, and then what it imports, but for the library.
+  std::vector<std::string> command;         // The words after `tessel`.
+  std::string variable_table;               // If it saves.
+  std::set<std::string> tunables;           // Those that the program declares.
+  life::Limits limits;                      // Those of them that end loops.
+  std::set<std::string> tunables_in_trips;  // As in life::Command.
   /// What the command sets them to. `settle` gives `job.parameters` those that the job began with.
   std::map<std::string, std::string> tuned;
   bool has_tuned = false;        // It has asked for those, and never does so again.

@@ -166,7 +166,7 @@ class Visit {
     } else if (const auto outcome = prepare(earlier)) {
       return outcome;
     } else if (request_.machines.launcher == Launcher::none) {
-      return run_locally(request_, std::move(door_));
+      return run_here();
     }
     if (!viewer_) viewer_.emplace(request_, shown_bytes_);
     if (std::exchange(may_end_early_, false)) viewer_->await_changes();
@@ -183,12 +183,30 @@ class Visit {
       go_on_after_end();
       return std::nullopt;
     }
+    if (lacks_replaced_write(*outcome)) {
+      leave_after(viewer_->shown_bytes());
+      return std::nullopt;
+    }
     viewer_->show_held_lines();
     if (!is_done) return outcome;
     // Machines that did not answer at first may have been running all along.
     if (!has_attached_ && !viewer_->has_seen_start())
       require_unchanged_inputs(request_, /*has_results=*/true);
     return outcome;
+  }
+
+  std::optional<Outcome> run_here() {
+    const Outcome outcome = run_locally(request_, std::move(door_), shown_bytes_);
+    if (!lacks_replaced_write(outcome)) return outcome;
+    shown_bytes_ = ledger_.log_length().bytes;
+    lock_.close();
+    return std::nullopt;
+  }
+
+  /// A job's first end may have replaced an earlier write that its changed end leaves standing. It
+  /// must then run from the start, as when any early output is gone.
+  bool lacks_replaced_write(const Outcome& outcome) {
+    return std::exchange(has_changed_end_, false) && outcome.lacks_output;
   }
 
   /// A command asks only once, or taking over from a dead keeper would undo another's later change.
@@ -205,8 +223,12 @@ class Visit {
   /// The job has finished before a change could be made. Its closing lines will be taken back, so
   /// other viewers must have read them.
   void go_on_after_end() {
-    shown_bytes_ = std::min(viewer_->shown_bytes(),
-                            ledger_.book().state().lasting.value_or(life::Lasting{}).bytes);
+    leave_after(std::min(viewer_->shown_bytes(),
+                         ledger_.book().state().lasting.value_or(life::Lasting{}).bytes));
+  }
+
+  void leave_after(std::int64_t shown_bytes) {
+    shown_bytes_ = shown_bytes;
     viewer_.reset();
     wait_for("another command for this job", ledger_, [&] { return !ledger_.has_viewers(); });
     has_attached_ = false;
@@ -286,8 +308,11 @@ class Visit {
     ledger_.require_one_state();
     Records records(request_, /*takes_over=*/viewer_.has_value());
     const life::Verdict verdict = life::take_up(
-        ledger_.book(), records, {request_.wishes(), request_.limits, request_.keeps_points()});
+        ledger_.book(), records,
+        {request_.wishes(), request_.limits, request_.keeps_points(), request_.tunables_in_trips});
     if (verdict.course == life::Course::from_the_start) was_resumed_ = false;
+    has_changed_end_ =
+        verdict.course == life::Course::repeat_end && life::has_unapplied_change(ledger_.book());
     may_end_early_ = verdict.may_end_early;
     if (may_end_early_) shown_bytes_ = 0;
     if (verdict.course != life::Course::show_log) return true;
@@ -354,6 +379,7 @@ class Visit {
   bool has_attached_ = false;     // To a job that was running when the command began.
   bool was_resumed_ = false;      // Nodes of an earlier run may still be at work.
   bool awaits_change_ = false;    // One was not made yet when the command began.
+  bool has_changed_end_ = false;  // It goes on from a finished job's checkpoint, with a change.
   bool may_end_early_ = false;    // As in `life::Verdict`.
   std::int64_t shown_bytes_ = 0;  // Of the log, by an earlier viewer.
 };

@@ -103,7 +103,9 @@ bool bring_changes_forward(const Book& book, std::int64_t iterations) {
   const job::Place last{iterations};
   bool has_moved = false;
   for (std::size_t i = 0; i < changes.size(); ++i) {
-    if (changes[i].applied || std::exchange(changes[i].place, last) == last) continue;
+    if (changes[i].applied || (changes[i].is_placed && changes[i].place == last)) continue;
+    changes[i].is_placed = true;
+    changes[i].place = last;
     record_change(book, i, changes[i]);
     has_moved = true;
   }

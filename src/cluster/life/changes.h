@@ -27,10 +27,10 @@ Values ask_for(const Book& book, const Values& first, const Values& values);
 job::Changes recall_changes(const Book& book, const Values& first, const Values& values,
                             job::Changes made);
 
-/// These two are for a job on one machine, which has no coordinator to place its changes. The first
-/// gives those that have no place this one, and returns all.
+/// For a job on one machine, which has no coordinator to place its changes.
+/// Gives those that have no place this one, and returns all.
 job::Changes place_changes(const Book& book, const job::Place& place);
-/// For a run that has ended before it came to a change. Moves that to its last iteration, and says
+/// For a run that has ended before it came to a change. Moves that to the given iteration, and says
 /// whether any has moved.
 bool bring_changes_forward(const Book& book, std::int64_t iterations);
 

@@ -95,6 +95,14 @@ struct Lasting {
   TESSEL_FIELDS(turn, lines, bytes)
 };
 
+/// Comes before that `Lasting`, unless there is nothing to say of the trip.
+struct Trip {
+  static constexpr std::string_view kKind = "trip";
+  Turn turn = 0;
+  job::LastTrip last;
+  TESSEL_FIELDS(turn, last)
+};
+
 // Written by other commands.
 
 /// The job that finished in this turn computes a lost output again. Its log keeps that end until
@@ -182,9 +190,9 @@ struct Garbled {
   TESSEL_NO_FIELDS
 };
 
-using Statement =
-    std::variant<Begun, Voted, Ended, Finished, Published, Abandoned, Reopened, Stays, Lasting,
-                 Repeated, Tuned, StopAsked, Asked, Closed, Saved, Dismissed, Unanswered, Garbled>;
+using Statement = std::variant<Begun, Voted, Ended, Finished, Published, Abandoned, Reopened, Stays,
+                               Lasting, Trip, Repeated, Tuned, StopAsked, Asked, Closed, Saved,
+                               Dismissed, Unanswered, Garbled>;
 
 struct Fact {
   std::string name;

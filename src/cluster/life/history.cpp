@@ -60,7 +60,7 @@ class TakingUp {
 
   Verdict run() {
     const bool has_change = !coming_.empty();
-    const std::optional<std::string> late = finished_ ? why_too_late() : std::nullopt;
+    const std::optional<std::string> late = finished_ ? why_too_late() : why_save_is_spoilt();
     const Course course = facts_.finish && finished_ ? reopen(*finished_, late) : resume(late);
     if (course == Course::show_log) return {course};
     const std::vector<std::string> paths =
@@ -93,22 +93,37 @@ class TakingUp {
     for (const auto& [name, value] : coming_) {
       if (has_had_throughout(name, value)) continue;
       if (is_spent(name))
-        return fmt::format("other iterations followed the loop that `{}` ends", name);
+        return fmt::format("the loop that `{}` ends cannot be entered again", name);
       if (command_.is_on_one_machine && !is_raised_limit(name, value))
         return fmt::format("`{}` has another value", name);
     }
     return std::nullopt;
   }
 
+  job::LastTrip last_trip() const {
+    const bool is_known =
+        facts_.trip && facts_.trip->turn == (finished_ ? finished_->turn : facts_.turn);
+    return is_known ? facts_.trip->last : job::LastTrip{};
+  }
+
+  /// The same for one that has failed: a change would wait for the end of the trip that fails. But
+  /// if the user has mended an input too, the save may still do.
+  std::optional<std::string> why_save_is_spoilt() const {
+    if (!last_trip().saved_since) return std::nullopt;
+    for (const auto& [name, value] : coming_)
+      if (command_.tunables_in_trips.contains(name) && records_.has_all_inputs())
+        return fmt::format("its last save is inside the trip that failed, where `{}` cannot change",
+                           name);
+    return std::nullopt;
+  }
+
   /// Whether its loops are over, and no coming value could enter one again.
   bool is_spent(const std::string& name) const {
-    using enum Limit::Ends;
-    const auto ends = [&](const std::string& one, Limit::Ends loop) {
-      return command_.limits.contains(one) && command_.limits.at(one).ends == loop;
-    };
-    const auto ends_last_loop = [&](const auto& one) { return ends(one.first, last_loop); };
-    return ends(name, earlier_loop) ||
-           (ends(name, inner_loop) && std::ranges::none_of(coming_, ends_last_loop));
+    const auto limit = command_.limits.find(name);
+    return limit != command_.limits.end() &&
+           std::ranges::none_of(last_trip().has_left_loop ? limit->second.reopened_after_break_by
+                                                          : limit->second.reopened_by,
+                                [&](const std::string& other) { return coming_.contains(other); });
   }
 
   bool has_had_throughout(const std::string& name, const std::string& value) const {
@@ -139,12 +154,12 @@ class TakingUp {
   }
 
   void tell_of_new_start(const std::string& reason) {
-    records_.say(
-        fmt::format("the job finished earlier, but {}, so it runs from the start", reason));
+    records_.say(fmt::format("the job {} earlier, but {}, so it runs from the start",
+                             finished_ ? "finished" : "failed", reason));
   }
 
   Course resume(const std::optional<std::string>& late) {
-    records_.require_inputs(Course::resume);
+    if (finished_ || !late) records_.require_inputs(Course::resume);
     if (!late) return Course::resume;
     tell_of_new_start(*late);
     begin_anew(Course::from_the_start, {});
@@ -201,6 +216,7 @@ class TakingUp {
   /// Iterations are numbered otherwise once a limit has changed, so all limits hold from the start.
   /// On one machine all values do.
   void start_over() {
+    if (const auto start = last_trip().saved_since) bring_changes_forward(book_, *start);
     const Lasting nothing{facts_.turn + 1};
     book_.add(facts_.run, nothing, Durability::synced);
     records_.frontier().lower({});

@@ -49,6 +49,8 @@ class Records {
   virtual void shorten_log(const Lasting& length) = 0;
   /// Throws a Refusal unless the job's inputs allow that.
   virtual void require_inputs(Course course) = 0;
+  /// Whether all that the job has read is still there, and unchanged.
+  virtual bool has_all_inputs() { return true; }
   virtual bool has_restart_point() = 0;
   virtual void say(const std::string& text) = 0;
 
@@ -71,6 +73,7 @@ struct Command {
   Values values;  // What it sets tunables to.
   Limits limits;
   bool is_on_one_machine = false;
+  std::set<std::string> tunables_in_trips;  // Those that might mend one that has failed.
 };
 
 struct Verdict {

@@ -83,6 +83,7 @@ void add(JobState& state, const Fact& fact, JobId job) {
         state.last_asked = asked.serial;
       },
       [&](const Lasting& lasting) { state.lasting = lasting; },
+      [&](const Trip& trip) { state.trip = trip; },
       [&](const Repeated& repeated) { state.repeated = repeated; },
       [&](const Tuned& tuned) { state.tunings.insert_or_assign(tuned.number, fact); },
       [&](const Closed& closed) { state.closings = closed.count; },

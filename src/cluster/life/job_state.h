@@ -26,6 +26,7 @@ struct JobState {
   std::map<std::int64_t, Fact> tunings;  // The latest `Tuned` of each number.
   std::optional<Lasting> lasting;        // The latest.
   std::optional<Repeated> repeated;      // Likewise.
+  std::optional<Trip> trip;              // Likewise.
   bool has_damaged_change = false;
 
   std::vector<Asked> asked;  // In order.

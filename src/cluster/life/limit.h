@@ -2,21 +2,19 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 namespace tessel::life {
 
-/// A tunable that says when some loop with iterations ends.
+/// A tunable that says when some loop ends, which may run before the last iteration is over.
 struct Limit {
-  enum class Ends {
-    last_loop,
-    inner_loop,  // Of the last, whose own trip then ends one more iteration.
-    earlier_loop,
-  };
-
-  Ends ends = Ends::last_loop;
-  /// It is only the upper end of the last loop, so raising it changes none of the iterations
-  /// before.
+  /// The tunables whose change can take a finished job into such a loop again. They stand in the
+  /// head of its last loop, or of one around that. It may be among them itself.
+  std::set<std::string> reopened_by;
+  /// Those of them that still can, if `break` or `return` has left the last loop.
+  std::set<std::string> reopened_after_break_by;
+  /// Raising it changes none of the iterations that the job has made.
   bool is_plain = false;
   std::optional<std::int64_t> preset;  // Its default, if that is a plain number.
 };

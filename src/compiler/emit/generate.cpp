@@ -264,8 +264,12 @@ class PlanWriter {
   void write(const Iteration& iteration) {
     plan::Iteration step{
         .marks = iteration.marks, .live = iteration.live, .changing = iteration.changing};
-    step.may_split = !iteration.is_barred && (iteration.marks == Iteration::Marks::inner_trip ||
-                                              iteration.marks == Iteration::Marks::other_trip);
+    if (iteration.marks == Iteration::Marks::inner_trip ||
+        iteration.marks == Iteration::Marks::other_trip) {
+      step.may_split = !iteration.is_barred;
+      step.clock = iteration.clock;
+    }
+    step.leaves_loop = iteration.leaves_loop;
     if (iteration.is_last) step.is_last = writer_.slot(*iteration.is_last);
     pauses_.push_back({add(step), procedure_, iteration.scope, &iteration});
   }

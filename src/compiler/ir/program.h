@@ -246,7 +246,10 @@ struct Iteration {
   Marks marks = Marks::counted_trip;
   std::optional<VariableId> is_last;
   std::vector<ArrayId> live, changing;
-  bool is_barred = false;  // By `bar_splits`.
+  bool leaves_loop = false;
+  // These two are set by `bar_splits`.
+  bool is_barred = false;
+  plan::Iteration::Clock clock = plan::Iteration::Clock::always;
 
   // The rest is only for its plan::Epilogue, so no analysis looks at it.
   ScopeId scope;
@@ -264,6 +267,9 @@ struct Repeat {
   std::optional<Iteration> offer;
   bool may_be_long = false;  // So no reduction may be under way around it.
   bool is_rotated = false;   // It starts with what ended the trip before.
+  /// If its trips end iterations: how many statements test whether to make one. Only until the
+  /// first pass moves them.
+  std::optional<std::size_t> head;
 };
 struct Scope {
   Label label;

@@ -31,6 +31,8 @@ class Builder {
   void append(Block block) { std::ranges::move(block, std::back_inserter(*block_)); }
   /// The statements that `build` emits.
   Block collect(const std::function<void()>& build);
+  /// How many statements the innermost of those has so far.
+  std::size_t emitted() const { return block_->size(); }
 
   /// Emits a sweep of one task, putting the sweep's own indices in place of the space's.
   void emit_sweep(const Space& space, Task task, std::optional<Expr> anchor = {},

@@ -190,8 +190,7 @@ void StatementLowering::lower(const tree::Return& result) {
                     value(*result.value));
 
   // It ends a trip of each loop that it leaves, as `break` does of one.
-  for (const LoopLabels& loop : current_->loops | std::views::reverse)
-    if (loop.marks) emit_iteration(*loop.marks);
+  for (const LoopLabels& loop : current_->loops | std::views::reverse) end_last_trip(loop);
 
   std::optional<ArrayId> returned;
   if (result.array && (linkage || current_->result_array)) {

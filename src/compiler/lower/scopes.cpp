@@ -50,4 +50,10 @@ void StatementLowering::emit_iteration(Iteration::Marks marks, std::optional<Var
   if (marks != Iteration::Marks::outer_trip_start) refresh_followers();
 }
 
+void StatementLowering::end_last_trip(const LoopLabels& left) {
+  if (!left.marks) return;
+  builder_.emit(Iteration{.marks = *left.marks, .leaves_loop = true, .scope = current_scope()});
+  refresh_followers();
+}
+
 }  // namespace tessel::lower

@@ -233,7 +233,7 @@ void StatementLowering::lower(const tree::Stmt& stmt) {
       },
       [&](const tree::Loop& s) { in_own_scope([&] { lower_loop(stmt, s); }); },
       [&](const tree::Break&) {
-        if (const auto marks = current_->loops.back().marks) emit_iteration(*marks);
+        end_last_trip(current_->loops.back());
         exit_unless(boolean(false), current_->loops.back().after);
       },
       [&](const tree::Continue&) { exit_unless(boolean(false), current_->loops.back().next_trip); },
@@ -388,6 +388,7 @@ void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& lo
   }
 
   std::optional<Iteration> offer;
+  std::optional<std::size_t> head_size;
   auto trip = [&] {
     std::optional<VariableId> is_last;
     if (loop.counter) {
@@ -404,6 +405,7 @@ void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& lo
     }
     lower(loop.prelude);
     if (loop.condition) exit_unless(value(*loop.condition), labels.after);
+    if (counted || labels.marks == Iteration::Marks::outer_trip) head_size = builder_.emitted();
     if (labels.marks == Iteration::Marks::outer_trip)
       emit_iteration(Iteration::Marks::outer_trip_start);
     scope(labels.next_trip, [&] { lower(loop.body); });
@@ -421,9 +423,10 @@ void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& lo
   ++builder_.loop_depth;
   scope(labels.after, [&] {
     Block body = builder_.collect(trip);
-    builder_.emit(
-        Repeat{std::move(body), counted, loop.counter ? std::optional(range) : std::nullopt,
-               !source_.sources[stmt.span.file].library, offer, facts_.runs_users_code(stmt)});
+    builder_.emit(Repeat{std::move(body), counted,
+                         loop.counter ? std::optional(range) : std::nullopt,
+                         !source_.sources[stmt.span.file].library, offer,
+                         facts_.runs_users_code(stmt), /*is_rotated=*/false, head_size});
   });
   current_->loops.pop_back();
   --builder_.loop_depth;

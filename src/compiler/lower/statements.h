@@ -105,6 +105,7 @@ class StatementLowering {
   void in_own_scope(const std::function<void()>& build);
   ScopeId current_scope();
   Iteration offer_of_a_save();
+  void end_last_trip(const LoopLabels& left);
   void emit_iteration(Iteration::Marks marks, std::optional<VariableId> is_last = {});
 
   // tunables.cpp

@@ -17,7 +17,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer = {});
 
 /// A change to a tunable at a split waits for the trip's end, so this bars the splits where that
 /// would show: if the rest of the trip uses a tunable, or if no trip's end is sure to follow. It
-/// comes first, while each use stands where it was written.
+/// also says where the clock may save. It comes first, while each use stands where it was written.
 void bar_splits(ir::Program& program);
 
 /// Computes the positions of a gather or scatter in a loop only once, if they cannot change. The

@@ -203,6 +203,17 @@ struct Iteration {
   std::optional<Slot> is_last;
   std::vector<ArrayId> changing;  // Those of `live` that the loops around it store.
   bool may_split = false;         // It ends a long iteration even if its marks do not count.
+
+  /// When an overdue save is made here.
+  enum class Clock {
+    never,
+    /// The trip uses a tunable, so a change may have to take the job back to before it. No save is
+    /// made that would replace one from which that can be done.
+    if_it_costs_no_way_back,
+    always,
+  };
+  Clock clock = Clock::never;
+  bool leaves_loop = false;  // By `break` or `return`.
 };
 
 /// Binds the name to a new array of zeros.

@@ -1,112 +1,256 @@
 #include "tools/cli/limits_of_loops.h"
 
 #include <algorithm>
-#include <ranges>
 #include <set>
 
 #include "base/types/values.h"
+#include "compiler/ir/expressions.h"
 #include "compiler/lower/program_facts.h"
 #include "front/tree/walk.h"
+#include "tools/cli/dependents.h"
 
 namespace tessel::cli {
 namespace {
 
-using Variables = std::set<tree::VariableId>;
+using namespace tree;
+using Variables = std::set<VariableId>;
+using Functions = std::set<FunctionId>;
 
-/// Looks for a loop with iterations whose end depends on some variables. Arguments follow a
-/// tunable, and a `let` does not.
-class Search {
- public:
-  enum class Among { all_loops, last_loops, loops_under_way };
-
-  Search(const tree::Program& program, const lower::ProgramFacts& facts, Among among)
-      : program_(program), facts_(facts), among_(among) {}
-
-  bool finds(const tree::Block& block, const Variables& tuned) {
-    for (const tree::Stmt& stmt : std::views::reverse(block)) {
-      if (!iterates(stmt)) continue;
-      if (finds(stmt, tuned)) return true;
-      if (among_ != Among::all_loops) break;
-    }
+/// Of procedures and of pure functions, at any depth.
+void for_each_call(const Stmt& outer, const auto& visit) {
+  any_expr(outer, [&](const Expr& expr) {
+    if (expr.op == Op::call) visit(FunctionId(expr.id), expr.operands);
     return false;
+  });
+  for_each_statement(outer, [&](const Stmt& stmt) {
+    if (const auto* call = std::get_if<Call>(&stmt.node)) visit(call->function, call->values);
+  });
+}
+
+/// The loops of a program, as they lie around the end of its last iteration.
+class Loops {
+ public:
+  explicit Loops(const Program& program) : program_(program), facts_(program) {}
+
+  /// Whether the tunable ends a loop that may run before the block's last iteration is over.
+  bool ends_one_by_the_last(const Block& block, const Dependents& tunable, Functions entered = {}) {
+    const Stmt* last = last_in(block);
+    if (last == nullptr) return false;
+    if (std::any_of(block.data(), last, [&](const Stmt& one) { return ends_one_in(one, tunable); }))
+      return true;
+    if (const auto* branch = std::get_if<If>(&last->node))
+      return ends_one_by_the_last(branch->then, tunable, entered) ||
+             ends_one_by_the_last(branch->otherwise, tunable, entered);
+    const auto* call = std::get_if<Call>(&last->node);
+    if (call == nullptr) return ends_one_in(*last, tunable);
+    return tunable.reaches(call->function, call->values) && entered.insert(call->function).second &&
+           ends_one_by_the_last(program_.functions[call->function].body, tunable, entered);
   }
 
-  bool finds(const tree::Stmt& stmt, const Variables& tuned) {
-    const auto is_tuned = [&](const tree::Expr& expr) {
-      return expr.op == tree::Op::variable && tuned.contains(tree::VariableId(expr.id));
+  bool ends_one_in(const Stmt& stmt, const Dependents& tunable) {
+    Functions entered;
+    return ends_one_in(stmt, tunable, entered);
+  }
+
+  /// Whether a loop's last iteration is one of a loop inside it.
+  bool holds_the_last(const Stmt& loop) const {
+    return !std::get<Loop>(loop.node).iterate && facts_.holds_iterate(loop);
+  }
+
+  /// Whether they may be read before the block's last iteration is over.
+  bool are_read_by_the_last(const Block& block, const Variables& variables) {
+    const Stmt* last = last_in(block);
+    return last != nullptr && std::any_of(block.data(), last + 1,
+                                          [&](const Stmt& one) { return reads(one, variables); });
+  }
+
+  /// Adds the loops that are under way when the block's last iteration ends, and whose heads then
+  /// see a change to the `tuned` variables. See compiler/lower/tunables.cpp.
+  void find_open(const Block& block, const Variables& tuned, std::vector<const Stmt*>& open,
+                 Functions entered = {}) {
+    const Stmt* last = last_in(block);
+    if (last == nullptr) return;
+    if (const auto* branch = std::get_if<If>(&last->node)) {
+      find_open(branch->then, tuned, open, entered);
+      find_open(branch->otherwise, tuned, open, entered);
+    } else if (const auto* loop = std::get_if<Loop>(&last->node)) {
+      if (head_follows(*loop, tuned)) open.push_back(last);
+      if (holds_the_last(*last)) find_open(loop->body, tuned, open, entered);
+    } else if (const auto& call = std::get<Call>(last->node);
+               entered.insert(call.function).second) {
+      find_open(program_.functions[call.function].body, with_followers(call, tuned), open, entered);
+    }
+  }
+
+  /// Whether raising the `tuned` ints changes nothing before the block's last iteration ends. That
+  /// is so if until then they only bound its last loop from above, and that loop is entered once.
+  bool only_bound_the_last(const Block& block, const Variables& tuned) {
+    const Stmt* last = last_in(block);
+    const auto reads_tuned = [&](const auto& code) { return reads(code, tuned); };
+    if (last == nullptr) return true;
+    if (std::any_of(block.data(), last, reads_tuned)) return false;
+    if (const auto* branch = std::get_if<If>(&last->node))
+      return !reads_tuned(branch->condition) && only_bound_the_last(branch->then, tuned) &&
+             only_bound_the_last(branch->otherwise, tuned);
+    if (const auto* loop = std::get_if<Loop>(&last->node))
+      return !reads_tuned(loop->prelude) && !reads_tuned(loop->body) &&
+             (!loop->counter || !reads_tuned(loop->counter->range) ||
+              (upper_end(*loop) != nullptr && only_grows(loop->counter->range, tuned))) &&
+             (!loop->condition || only_grows(*loop->condition, tuned));
+    return only_bound_the_last(std::get<Call>(last->node), tuned);
+  }
+
+ private:
+  bool only_bound_the_last(const Call& call, const Variables& tuned) {
+    const Function& function = program_.functions[call.function];
+    const Variables inner = with_followers(call, tuned);
+    // A solver works in legs, and keeps its limit in a record. That it only stops there is tested.
+    bool is_solvers_limit = is_library(function.span) && !reads(function.body, tuned);
+    for (std::size_t i = 0; i < call.values.size(); ++i) {
+      if (!reads(call.values[i], tuned)) continue;
+      if (!inner.contains(function.parameters[i]) || !only_grows(call.values[i], tuned))
+        return false;
+      is_solvers_limit &= program_.variables[function.parameters[i]].name == "limit";
+    }
+    return is_solvers_limit ||
+           (!facts_.recurses(call.function) && only_bound_the_last(function.body, inner));
+  }
+
+  /// Of an int, a range, or a condition, for which true is more than false.
+  bool only_grows(const Expr& expr, const Variables& tuned) const {
+    if (expr.op == Op::variable || !reads(expr, tuned)) return true;
+    const auto grows = [&](int i) { return only_grows(expr.operands[i], tuned); };
+    const auto stays = [&](int i) { return !reads(expr.operands[i], tuned); };
+    const auto scales = [&](int i) {
+      return expr.type == Type::integer() && ir::constant_of(expr.operands[i]) > 0;
     };
-    if (const auto* branch = std::get_if<tree::If>(&stmt.node))
-      return finds(branch->then, tuned) || finds(branch->otherwise, tuned);
-    if (const auto* loop = std::get_if<tree::Loop>(&stmt.node))
-      return (loop->counter && tree::find_expr(loop->counter->range, is_tuned) != nullptr) ||
-             (loop->condition && tree::find_expr(*loop->condition, is_tuned) != nullptr) ||
-             tree::any_expr(loop->prelude, is_tuned) ||
-             ((among_ != Among::loops_under_way ||
-               (!loop->iterate && facts_.holds_iterate(stmt))) &&
-              finds(loop->body, tuned));
-    const auto& call = std::get<tree::Call>(stmt.node);
-    const tree::Function& function = program_.functions[call.function];
-    Variables inner = tuned;
-    for (std::size_t i = 0; i < call.values.size(); ++i)
-      if (tree::find_expr(call.values[i], is_tuned) != nullptr)
-        inner.insert(function.parameters[i]);
-    return entered_.emplace(call.function, inner).second && finds(function.body, inner);
+    switch (expr.op) {
+      case Op::add:
+      case Op::logical_and:
+      case Op::logical_or:
+        return grows(0) && grows(1);
+      case Op::subtract:
+        return grows(0) && stays(1);
+      case Op::multiply:
+        return (scales(0) && grows(1)) || (grows(0) && scales(1));
+      case Op::less:
+      case Op::less_equal:
+      case Op::range:
+        return stays(0) && grows(1);
+      default:
+        return expr.builtin == Builtin::range_by && grows(0) && stays(1);
+    }
   }
 
-  bool iterates(const tree::Stmt& outer) {
+  /// Null unless it is tested again after each trip.
+  static const Expr* upper_end(const Loop& loop) {
+    if (!loop.counter || loop.counter->downward || loop.members) return nullptr;
+    const Expr& range = loop.counter->range;
+    const Expr& ends = range.builtin == Builtin::range_by ? range.operands[0] : range;
+    return ends.op == Op::range && !calls_extern(ends.operands[1]) ? &ends.operands[1] : nullptr;
+  }
+
+  static bool calls_extern(const Expr& expr) {
+    return find_expr(expr, [](const Expr& part) { return part.op == Op::extern_call; }) != nullptr;
+  }
+
+  bool head_follows(const Loop& loop, const Variables& tuned) const {
+    const Expr* end = upper_end(loop);
+    return (end != nullptr && reads(*end, tuned)) || reads(loop.prelude, tuned) ||
+           (loop.condition && reads(*loop.condition, tuned));
+  }
+
+  Variables with_followers(const Call& call, const Variables& tuned) const {
+    Variables all = tuned;
+    if (facts_.recurses(call.function)) return all;
+    for (std::size_t i = 0; i < call.values.size(); ++i) {
+      const VariableId parameter = program_.functions[call.function].parameters[i];
+      const Expr& value = call.values[i];
+      if (reads(value, tuned) && !calls_extern(value) && !facts_.is_assigned(parameter) &&
+          value.type.kind != Type::Kind::region)
+        all.insert(parameter);
+    }
+    return all;
+  }
+
+  bool reads(const Expr& expr, const Variables& variables) const {
+    return reads(Stmt{Return{expr}}, variables);
+  }
+
+  /// Also in the functions that it calls.
+  template <class Code>
+  bool reads(const Code& code, const Variables& variables) const {
+    Functions entered;
+    return reads(code, variables, entered);
+  }
+
+  bool reads(const Block& block, const Variables& variables, Functions& entered) const {
+    return std::ranges::any_of(block,
+                               [&](const Stmt& stmt) { return reads(stmt, variables, entered); });
+  }
+
+  bool reads(const Stmt& stmt, const Variables& variables, Functions& entered) const {
+    bool found = any_expr(stmt, [&](const Expr& expr) {
+      return expr.op == Op::variable && variables.contains(VariableId(expr.id));
+    });
+    for_each_call(stmt, [&](FunctionId id, const std::vector<Expr>&) {
+      found = found ||
+              (entered.insert(id).second && reads(program_.functions[id].body, variables, entered));
+    });
+    return found;
+  }
+
+  bool ends_one_in(const Stmt& outer, const Dependents& tunable, Functions& entered) {
     bool found = false;
-    tree::for_each_statement(outer, [&](const tree::Stmt& stmt) {
-      if (const auto* loop = std::get_if<tree::Loop>(&stmt.node))
-        found = found || loop->iterate ||
-                (!program_.sources[stmt.span.file].library && facts_.has_parallel_work(stmt));
-      if (const auto* call = std::get_if<tree::Call>(&stmt.node))
+    // How many passes the library makes for a quantile is its own affair.
+    for_each_statement(outer, [&](const Stmt& stmt) {
+      found = found || (tunable.ends(stmt) && (!is_library(stmt.span) || iterates(stmt)));
+    });
+    for_each_call(outer, [&](FunctionId id, const std::vector<Expr>& arguments) {
+      if (!tunable.reaches(id, arguments) || !entered.insert(id).second) return;
+      for (const Stmt& stmt : program_.functions[id].body)
+        found = found || ends_one_in(stmt, tunable, entered);
+    });
+    return found;
+  }
+
+  bool is_library(Span span) const { return program_.sources[span.file].library; }
+
+  /// The last statement that may end an iteration, or null.
+  const Stmt* last_in(const Block& block) {
+    const auto last = std::find_if(block.rbegin(), block.rend(),
+                                   [&](const Stmt& stmt) { return iterates(stmt); });
+    return last == block.rend() ? nullptr : &*last;
+  }
+
+  bool iterates(const Stmt& outer) {
+    bool found = false;
+    for_each_statement(outer, [&](const Stmt& stmt) {
+      if (const auto* loop = std::get_if<Loop>(&stmt.node))
+        found =
+            found || loop->iterate || (!is_library(stmt.span) && facts_.has_parallel_work(stmt));
+      if (const auto* call = std::get_if<Call>(&stmt.node))
         found = found || iterates(call->function);
     });
     return found;
   }
 
-  bool iterates(tree::FunctionId function) {
+  bool iterates(FunctionId function) {
     if (iterating_.emplace(function, false).second)
-      iterating_[function] =
-          std::ranges::any_of(program_.functions[function].body,
-                              [this](const tree::Stmt& stmt) { return iterates(stmt); });
+      iterating_[function] = last_in(program_.functions[function].body) != nullptr;
     return iterating_[function];
   }
 
- private:
-  const tree::Program& program_;
-  const lower::ProgramFacts& facts_;
-  Among among_;
-  std::set<std::pair<tree::FunctionId, Variables>> entered_;
-  std::map<tree::FunctionId, bool> iterating_;
+  const Program& program_;
+  const lower::ProgramFacts facts_;
+  std::map<FunctionId, bool> iterating_;
 };
 
-/// Whether its only use before the end of the last iteration is as in `iterate k in 0..limit`.
-bool is_plain(const tree::Program& program, tree::VariableId variable, Search search) {
-  const auto is_it = [&](const tree::Expr& expr) {
-    return expr.op == tree::Op::variable && tree::VariableId(expr.id) == variable;
-  };
-  const auto last = std::find_if(program.main.rbegin(), program.main.rend(),
-                                 [&](const tree::Stmt& stmt) { return search.iterates(stmt); });
-  const auto* loop = last == program.main.rend() ? nullptr : std::get_if<tree::Loop>(&last->node);
-  if (loop == nullptr || loop->members || !loop->counter || loop->counter->downward ||
-      loop->counter->range.op != tree::Op::range || !is_it(loop->counter->range.operands[1]))
-    return false;
-  int uses = 0;
-  const auto count = [&](const tree::Expr& expr) {
-    uses += int(is_it(expr));
-    return false;
-  };
-  tree::any_expr(tree::Block(program.main.begin(), last.base()), count);
-  for (const tree::Function& function : program.functions) tree::any_expr(function.body, count);
-  return uses == 1;
-}
-
-std::optional<std::int64_t> preset_of(const tree::Program& program, tree::VariableId variable) {
-  for (const tree::Stmt& stmt : program.main) {
-    const auto* declare = std::get_if<tree::Declare>(&stmt.node);
+std::optional<std::int64_t> preset_of(const Program& program, VariableId variable) {
+  for (const Stmt& stmt : program.main) {
+    const auto* declare = std::get_if<Declare>(&stmt.node);
     if (declare != nullptr && declare->variable == variable && declare->value &&
-        declare->value->op == tree::Op::literal)
+        declare->value->op == Op::literal)
       return from_bytes<std::int64_t>(declare->value->value.data());
   }
   return std::nullopt;
@@ -116,23 +260,40 @@ std::optional<std::int64_t> preset_of(const tree::Program& program, tree::Variab
 
 life::Limits limits_of_loops(const tree::Program& program) {
   life::Limits limits;
-  if (std::ranges::none_of(program.parameters, &tree::Parameter::is_tunable)) return limits;
-  const lower::ProgramFacts facts(program);
-  for (const tree::Parameter& parameter : program.parameters) {
-    const auto ends_one = [&](Search::Among among) {
-      return Search(program, facts, among).finds(program.main, {parameter.variable});
-    };
-    if (!parameter.is_tunable || !ends_one(Search::Among::all_loops)) continue;
-    const tree::Variable& variable = program.variables[parameter.variable];
-    const bool plain =
-        is_plain(program, parameter.variable, Search(program, facts, Search::Among::all_loops));
-    auto ends = life::Limit::Ends::earlier_loop;
-    if (ends_one(Search::Among::last_loops)) ends = life::Limit::Ends::inner_loop;
-    if (ends_one(Search::Among::loops_under_way)) ends = life::Limit::Ends::last_loop;
-    limits[variable.name] = {ends, plain,
-                             plain ? preset_of(program, parameter.variable) : std::nullopt};
+  if (std::ranges::none_of(program.parameters, &Parameter::is_tunable)) return limits;
+  Loops loops(program);
+  std::map<VariableId, std::vector<const Stmt*>> open_loops;
+  for (const Parameter& parameter : program.parameters)
+    if (parameter.is_tunable)
+      loops.find_open(program.main, {parameter.variable}, open_loops[parameter.variable]);
+  for (const auto& [id, own_loops] : open_loops) {
+    const Dependents tunable(program, id);
+    if (!loops.ends_one_by_the_last(program.main, tunable)) continue;
+    const Variable& variable = program.variables[id];
+    life::Limit& limit = limits[variable.name];
+    for (const auto& [other, open] : open_loops)
+      for (const Stmt* loop : open) {
+        if (!loops.ends_one_in(*loop, tunable)) continue;
+        limit.reopened_by.insert(program.variables[other].name);
+        if (loops.holds_the_last(*loop) || (other == id && !tunable.leaves(*loop)))
+          limit.reopened_after_break_by.insert(program.variables[other].name);
+      }
+    limit.is_plain = variable.type == Type::integer() && !own_loops.empty() &&
+                     loops.only_bound_the_last(program.main, {id});
+    if (limit.is_plain) limit.preset = preset_of(program, id);
   }
   return limits;
+}
+
+std::set<std::string> tunables_in_trips(const tree::Program& program) {
+  std::set<std::string> names;
+  if (std::ranges::none_of(program.parameters, &Parameter::is_tunable)) return names;
+  Loops loops(program);
+  for (const Parameter& parameter : program.parameters)
+    if (parameter.is_tunable && loops.are_read_by_the_last(program.main, {parameter.variable}) &&
+        !loops.only_bound_the_last(program.main, {parameter.variable}))
+      names.insert(program.variables[parameter.variable].name);
+  return names;
 }
 
 }  // namespace tessel::cli

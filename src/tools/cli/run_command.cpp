@@ -90,6 +90,7 @@ void complete_request(RunOptions& options, const LoadedProgram& program) {
   for (const auto& [name, value] : program.parameters)
     if (request.tunables.contains(name)) request.tuned[name] = value;
   request.limits = limits_of_loops(program.tree);
+  request.tunables_in_trips = tunables_in_trips(program.tree);
   request.traps_nan = options.program.trap_nan;
   request.fuses = !options.program.no_fusion;
   request.flushes_subnormals = program.tree.subnormals != Subnormals::kept;

@@ -229,7 +229,7 @@ void WorkerHost::print(std::int64_t number, const std::string& text) {
 }
 
 job::ClosingLines WorkerHost::lines_since(const job::ClosingLines& earlier) const {
-  return {printed_.count - earlier.count, printed_.bytes - earlier.bytes, printed_.end};
+  return {printed_.count - earlier.count, printed_.bytes - earlier.bytes, printed_.end, trip_};
 }
 
 /// An old copy of the job's directory may lack some. Once the keeper has mended that, the epoch
@@ -254,6 +254,10 @@ void WorkerHost::expect_changes(const job::Changes& made, const std::function<vo
 
 void WorkerHost::applied(std::size_t change, std::int64_t iteration) {
   if (rank_ == 0) tell(says::Applied{change, iteration});
+}
+
+void WorkerHost::note_trip(const job::LastTrip& trip) {
+  if (std::exchange(trip_, trip).saved_since != trip.saved_since) tell_unsaved_lines();
 }
 
 void WorkerHost::finished(const job::Summary& summary) {

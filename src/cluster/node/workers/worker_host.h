@@ -52,6 +52,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   bool is_save_overdue() const override;
   std::optional<job::Point> last_saved() const override;
   void passed_line(std::int64_t number) override { last_line_ = number; }
+  void note_trip(const job::LastTrip& trip) override;
   void finished(const job::Summary& summary) override;
   /// For when the program has met an error of its own.
   void tell_unsaved_lines() const;
@@ -90,6 +91,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   std::int64_t next_line_ = 0;
   /// All that this worker has printed: by now, by the last iteration's end, and by its last
   /// snapshots.
+  job::LastTrip trip_;
   job::ClosingLines printed_, printed_by_iteration_;
   std::map<job::Point, job::ClosingLines> printed_by_snapshot_;  // The last two.
   volatile std::int64_t& last_line_;

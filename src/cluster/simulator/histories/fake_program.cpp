@@ -6,8 +6,7 @@
 namespace tessel::simulator {
 
 life::Limits FakeProgram::limits() {
-  return {{"first", {life::Limit::Ends::earlier_loop, true, kPreset}},
-          {"limit", {life::Limit::Ends::last_loop, true, kPreset}}};
+  return {{"first", {{}, {}, true, kPreset}}, {"limit", {{"limit"}, {}, true, kPreset}}};
 }
 
 int FakeProgram::value_of(const std::string& name, int preset) const {
