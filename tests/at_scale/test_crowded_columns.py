@@ -57,6 +57,12 @@ def test_products(tessel, shape, before):
     assert total == pytest.approx(x.sum())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_layouts_stay_unbalanced.md")
+def test_a_square_matrix_whose_crowded_columns_few_tiles_share(tessel, monkeypatch):
+    monkeypatch.setitem(SHAPES, "square", lambda: with_long_rows(500_000, 100))
+    test_products(tessel, "square", "")
+
+
 def test_a_histogram_for_each_column(tessel):
     random, rows = np.random.default_rng(1), np.repeat(np.arange(20_000), 20)
     matrix = matrix_of(rows, random.integers(0, np.where(random.random(rows.size) < 0.9, 8000, 128_000)), (20_000, 128_000))

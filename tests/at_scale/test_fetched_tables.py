@@ -132,6 +132,10 @@ def test_not_even_these_take_a_whole_copy(tessel, step):
     assert events_in(tessel.directory / "events", "finished")[-1]["max_received_bytes"] < VECTOR / 2
 
 
+def test_a_call_in_a_reduction_inside_a_reduction_fetches(tessel):
+    test_only_what_is_read_travels(tessel, "[i in R] y = max[a in 0..trips - 4](sum[b in 0..trips - 3](row((i + a + b) % n)))")
+
+
 def test_a_very_long_chain_of_reads_ends_on_whole_copies(tessel):
     command = ["run", program(tessel, chain(100_000)), "--tiles", 4]
     printed = tessel(*command, "-n", 4, "--events", "events").stdout

@@ -53,6 +53,22 @@ def test_a_look_up_that_reads_a_twentieth_of_each_column(tessel):
     demand_less(end["max_received_bytes"], 2 * 10 * 8 * 200_000)  # Twice all that both processes read.
 
 
+@pytest.mark.parametrize("step", [
+    "[e in 0..n, i in 0..5] f[4 * e + i] += u[e] * k",
+    "f += sum[e in 0..n, i in 0..5 per 4 * e + i](u[e] * k)",
+    "f += sum[e in 0..n, i in 0..5 per if e % 999 == 0 then 2 * n else 4 * e + i](u[e] * k)"], ids=["scatter", "by key", "a hot key"])
+def test_what_a_process_adds_to_its_own_elements_does_not_travel(tessel, step):
+    command = ["run", tessel.write(f"""param n = 100_000
+        var f: [0..4 * n + 1] f64
+        var u: [0..n] f64
+        [e in 0..n] u = random(1, e) * 10.0^(e % 9)
+        iterate k in 0..10 {{ {step} }}
+        print "{{sum(f):.17g}} {{f[2 * n]:.17g}}" """), "--tiles", 15]
+    printed = tessel(*command, "-n", 7, "--simulate-machines", 2, "--checkpoint", "off", "--events", "events").stdout
+    assert printed == tessel(*command, "-n", 1).stdout
+    assert events_in(tessel.directory / "events", "finished")[-1]["sent_bytes"] < 8 * 400_000
+
+
 @pytest.mark.xfail(strict=True, raises=Crowded, reason="journal/bugs/some_layouts_stay_unbalanced.md")
 def test_the_tile_under_the_busiest_station_sends_about_its_share():
     """At 2.5 times the mean here, and more on more tiles."""

@@ -208,10 +208,34 @@ def test_all_neighbouring_reductions_share_a_round(run, step, rounds):
     assert printed == run(text, "-n", 3, "--tiles", 4, "--no-fusion")[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_neighbouring_reductions_take_a_round_each.md")
 def test_reductions_whose_loops_may_not_end_share_a_round(run):
     step = by_station("divisor(10)...", "divisor(20)...", "divisor(30)...", over="Cells")
     assert run(OWN + MIXED.replace("STEP", step), "-n", 4)[1]["rounds"] <= 45
+
+
+def rounds_with_a_loop(run, loop):
+    text = f"""
+        reduction looping(scale: int)(x: f64) commutative {{
+          state {{ total: int }}
+          accumulate {{ assert x > 0; var (a, b, trips) = (int(scale * x), 840, 0); {loop}; total += a + trips }}
+          combine(right) {{ total += right.total }}
+        }}""" + MIXED.replace("STEP", "total += looping(10)(e) + looping(20)(e) + looping(30)(e)")
+    printed, finished = run(text, "-n", 4)
+    assert printed == run(text, "-n", 3, "--tiles", 4, "--no-fusion")[0]
+    return finished["rounds"]
+
+
+@pytest.mark.parametrize("loop", [
+    "while b > 0 { let rest = a % b; a = b; b = rest }",
+    "while trips < scale and a >= 10 { trips += a % 10; a = a div 10 }"])
+def test_reductions_whose_loops_shrink_a_number_share_a_round(run, loop):
+    assert rounds_with_a_loop(run, loop) <= 25
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_neighbouring_reductions_take_a_round_each.md")
+def test_reductions_that_iterate_to_a_tolerance_share_a_round(run):
+    newton = "var root = x; while abs(root * root - x) > 1e-6 { root = (root + x / root) / 2; trips += 1 }"
+    assert rounds_with_a_loop(run, newton) <= 25
 
 
 def test_a_list_that_is_made_unasked_changes_no_bit(run):

@@ -333,6 +333,19 @@ def test_nothing_outruns_an_error(means_the_same, name):
     means_the_same(f"{PRELUDE}{statements}\nprint max(y)", error)
 
 
+@pytest.mark.parametrize("loop", [
+    "while a != 0 { a = a div 2 }",
+    "while b >= 0 { b = b div 2; if start > 0 { break } }",
+    "while b > 0 { if start == 0 { continue }; b = b div 2 }",
+    "while b > 0 { b = b div 2; if start == 0 { b = 5 } }",
+    "while b > 0 { b += 2 * int(start == 0); b = b div 2 }",
+    "b = 2^62; while b != 0 and start == 0 { b = a % b }"])
+def test_a_loop_that_only_seems_to_shrink_waits_for_an_assert(means_the_same, loop):
+    means_the_same(f"""{PRELUDE}fn f(start: int) -> int {{ var (a, b) = (start - 1, 9); {loop}; return a + b }}
+        {ASSERT}[R] y = f(x)
+        print max(y)""", ASSERTED)
+
+
 def test_c_is_not_called_without_its_guard_or_after_an_error(tessel):
     source = tessel.write("#include <stdlib.h>\nlong picky(long n) { if (!n) abort(); return n; }", "picky.c")
     tessel.start_other("gcc", "-shared", "-fPIC", source, "-o", "libpicky.so").wait()

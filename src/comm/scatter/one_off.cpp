@@ -26,6 +26,10 @@ auto block_of(const Piece& piece) {
   return std::tuple(piece.label.reduction, piece.label.owner, piece.label.block);
 }
 
+TileRun node_with(TileId tile, const collectives::Forest& nodes) {
+  return *std::ranges::upper_bound(nodes, tile, {}, &TileRun::end);
+}
+
 /// The offsets that any of the pieces has, in order.
 std::vector<Index> reached_by(std::span<const Piece> pieces) {
   IndexSet reached;
@@ -114,12 +118,18 @@ void ReduceOnce::run(std::vector<Piece>& pieces, bool are_crowded) {
   std::optional<collectives::Routes> narrow;
   if (are_crowded || std::ranges::max(format_.element_bytes) >= kHeavyElementBytes)
     narrow = collectives::Routes::narrow(team_.size(), team_.rank());
+  // The routes would take a worker's own pieces out and back, even through other machines.
+  const auto own = std::ranges::stable_partition(
+      pieces, [&](const Piece& piece) { return format_.rank_of(piece) != team_.rank(); });
+  const std::vector<Piece> at_home(own.begin(), own.end());
+  pieces.erase(own.begin(), own.end());
   for (const collectives::RouteStage& stage : (narrow ? *narrow : team_.routes()).stages()) {
     combine_nodes(stage.subgroups[stage.own], pieces);
     messages_ = collectives::forward(team_, stage, tag, format_, pieces);
     arena_ = {};
   }
   team_.endpoint().flush();
+  pieces.insert(pieces.end(), at_home.begin(), at_home.end());
 }
 
 void ReduceOnce::run_nearly_local(std::vector<Piece>& pieces) {
@@ -149,9 +159,17 @@ void ReduceOnce::combine_nodes(collectives::Run ranks, std::vector<Piece>& piece
   sort_pieces(pieces);
   auto kept = pieces.begin();
   for (auto begin = pieces.begin(), end = begin; begin != pieces.end(); begin = end) {
-    const auto node = std::ranges::upper_bound(nodes, begin->label.source, {}, &TileRun::end);
+    const TileId source = begin->label.source;
+    TileRun node = node_with(source, nodes);
+    // The owner's pieces have stayed at home, so no node that has one of its tiles is whole here.
+    if (const Rank owner = format_.rank_of(*begin); ranks.size() > 1 && ranks.contains(owner)) {
+      const TileRun home = team_.ownership().tiles_of(collectives::Run{owner, owner + 1});
+      const TileRun side =
+          source < home.begin ? TileRun{tiles.begin, home.begin} : TileRun{home.end, tiles.end};
+      node = node_with(source, collectives::cover(side, team_.tiles()));
+    }
     end = std::find_if(begin + 1, pieces.end(), [&](const Piece& piece) {
-      return block_of(piece) != block_of(*begin) || piece.label.source >= node->end;
+      return block_of(piece) != block_of(*begin) || piece.label.source >= node.end;
     });
     const Merger& merger = mergers_[begin->label.reduction];
     if (combiners_[begin->label.reduction].append)

@@ -40,7 +40,7 @@ std::vector<Value> pool(collectives::Team& team, Rank leader, const std::vector<
 ///
 /// After each stage of the routes a worker has all that its group had for some owners, and combines
 /// what makes up whole nodes of the tree. So however hot a root is, its owner gets only a few
-/// elements for it from each of a few workers.
+/// elements for it from each of a few workers. What a worker has for itself does not travel.
 class ReduceOnce {
  public:
   /// Is given pieces as `combine` is, and may make one that stands for them all.

@@ -7,6 +7,7 @@
 #include "base/kernel/ranges.h"
 #include "compiler/ir/constants.h"
 #include "compiler/ir/expressions.h"
+#include "compiler/ir/shrinking_loops.h"
 #include "compiler/ir/walk.h"
 
 namespace tessel::ir {
@@ -58,7 +59,7 @@ std::optional<std::int64_t> most_indices(const Program& program, const Expr& ran
 
 bool has_few_trips(const Program& program, const tree::Loop& loop) {
   const auto trips = loop.counter ? most_indices(program, loop.counter->range) : std::nullopt;
-  return trips && *trips <= kFewTrips;
+  return (trips && *trips <= kFewTrips) || shrinks_to_zero(loop);
 }
 
 /// Whether an expression is sure to check that `counter` is among a few values. If it `holds`, so

@@ -66,6 +66,11 @@ class LargeTables {
     builder_.emit(with_calls_made_first());
   }
 
+  /// For a sweep that cannot fetch, in the first of two versions that mean the same.
+  void choose_only_if_copies_will_do(If& versions) const {
+    versions.condition = builder_.hold(both(builder_.read(versions.condition), copies_will_do()));
+  }
+
  private:
   /// A part of the task that can fail, as it is evaluated: under its guard.
   struct Check {
@@ -271,6 +276,17 @@ std::optional<int> statements_that_end(const Program& program, const Sweep& swee
   return std::nullopt;
 }
 
+/// A sweep with one reduction inside another cannot make its calls first. Its other version, which
+/// has a sweep for each reduction, can.
+void keep_apart_if_large(Builder& builder, If& versions) {
+  for (const Statement& statement : versions.then) {
+    const Sweep* sweep = statement.as<Sweep>();
+    if (!sweep) continue;
+    if (const LargeTables tables(builder, *sweep); tables.may_be_large())
+      tables.choose_only_if_copies_will_do(versions);
+  }
+}
+
 }  // namespace
 
 void lower_large_tables(Builder& builder, Block& block) {
@@ -279,6 +295,9 @@ void lower_large_tables(Builder& builder, Block& block) {
     for (auto next = before.begin(); next != before.end();) {
       Statement& statement = *next++;
       for (Block* inner : blocks_of(statement)) lower_large_tables(builder, *inner);
+      if (If* versions = statement.as<If>();
+          versions && versions->asks == If::Asks::if_inner_results_are_many)
+        keep_apart_if_large(builder, *versions);
       const Sweep* sweep = statement.as<Sweep>();
       const auto ending =
           sweep ? statements_that_end(builder.program, *sweep, {next, before.end()}) : std::nullopt;
