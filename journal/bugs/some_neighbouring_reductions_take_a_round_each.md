@@ -6,14 +6,14 @@
 
 **Fix.** Fixed for [the library's reductions and for loops over a small array](reductions_with_loops_wait_for_each_others_checks.md), for [tests that list nonzeros](listed_reductions_in_a_test_take_a_round_each.md)
 and [along a sparse array's dimensions](sparse_rows_take_an_exchange_each.md).
-Euclid's algorithm, which first showed it with nine rounds for two, and loops over a number's digits are now proved to end (`ir::shrinks_to_zero`). That an integer falls is not enough: `b = a % b` alone can take 2^62 trips.
+Euclid's algorithm, which first showed it with nine rounds in place of two, and loops over a number's digits are now proved to end (`ir::shrinks_to_zero`). That an integer falls is not enough: `b = a % b` alone can take 2^62 trips.
 
 What is left are loops that really may not end, as Newton's method does not from a bad start. No proof can cover those.
 
 | Option | Verdict |
 |---|---|
 | Run them without the wait | A job with an error would hang in place of reporting it, which is the worse bug |
-| Give each loop a budget of trips, and run the sweep again with a larger one | Not built. The loops of `combine` run inside the round, so workers would need another round to learn that one had run out. That is the round that was to be saved |
+| Give each loop a budget of trips, and run the sweep again with a larger one | Not built. `combine` may loop too, so a round would have to be undone as well as a sweep, and such a sweep could store nothing |
 
 **Cost.** None.
 
