@@ -123,3 +123,11 @@ def test_a_lost_host_is_restarted_although_the_job_has_saved_while_the_submitter
     wait_until(lambda: tessel.status("job")["state"] != "running", "the loss")
     held.allow()
     assert held.submit(*options).wait().stdout == printed()
+
+
+def test_a_host_that_is_down_at_the_start_is_tried_again(held, tessel):
+    once = tessel.write(f'#!/bin/sh\nmkdir {tessel.directory}/refused 2>/dev/null && exit 255\nexec sh\n', "once")
+    once.chmod(0o755)
+    held.allow()
+    result = held.submit("--hosts", "a,b", "--ssh", once, "--simulated", "--allow-memory-scratch", "--pause-limit", 60).wait()
+    assert "did not start" in result.stderr and result.stdout == printed()

@@ -10,6 +10,7 @@
 #include "cluster/launch/ledger.h"
 #include "cluster/launch/restart/points.h"
 #include "cluster/life/changes.h"
+#include "cluster/life/refusal.h"
 
 namespace tessel::launch {
 namespace {
@@ -70,9 +71,25 @@ void keep_changes_if_requeued(Request& request) {
   if (job->at("output") != request.job.output_directory ||
       (!job->value("checkpoints", false) && !RestartPoints::is_one_in(*ledger->folder())))
     return;
-  const life::Values latest =
-      life::latest_values(job->at("parameters"), life::changes_in(ledger->book()));
+  const life::Values first = job->at("parameters");
+  const life::Values latest = life::latest_values(first, life::changes_in(ledger->book()));
+  const bool has_other_commands = std::ranges::any_of(notes, [&](const std::string& note) {
+    return note.starts_with(fmt::format("{}.", batch_job)) && !note.starts_with(command);
+  });
   for (const auto& value : life::new_values(request.tuned, latest)) {
+    // On one machine a later command may have begun a run of its own, which never had this value.
+    const auto has_it = [&](const job::Change& change) {
+      return life::new_values({value}, life::latest_values(first, {&change, 1})).empty();
+    };
+    if (has_other_commands && !job->value("checkpoints", false) &&
+        !life::new_values({value}, first).empty() &&
+        std::ranges::none_of(life::changes_in(ledger->book()), has_it)) {
+      throw Refusal(fmt::format(
+          "the job was requeued, and {} now holds the unfinished run of a later command, in which "
+          "`{}` is not {}. Give that command to finish it. To try several values in one script, "
+          "give each its own --job",
+          request.job_directory.string(), value.first, value.second));
+    }
     request.tuned.erase(value.first);
     Display(request).say(fmt::format(
         "the job was requeued, so `{}` keeps its later value, and does not go back to {}",

@@ -169,8 +169,11 @@ class Step {
   /// Lost machines are started again, so that the job has its spares back. Only while a coordinator
   /// answers: nodes that have all gone may have been stopped on purpose.
   void ask_who_is_missing() {
-    if (state_.launcher == Launcher::user || !state_.saves || !is_keeping() ||
-        !contact_.has_worked || !contact_.has_coordinator || contact_.expects_end)
+    // One `srun` starts them all, so no command tells which node is still on its way.
+    const bool may_come = state_.launcher == Launcher::slurm && !contact_.has_worked &&
+                          now_ - state_.last_launch < 1min;
+    if (state_.launcher == Launcher::user || !state_.saves || !is_keeping() || may_come ||
+        !contact_.has_coordinator || contact_.expects_end)
       return;
     const bool is_whole = contact_.followers >= state_.machines + state_.spares;
     if ((is_whole && state_.was_whole) || state_.questions.contains(Question::refill)) return;

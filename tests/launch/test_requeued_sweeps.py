@@ -1,0 +1,20 @@
+"""A batch script that tries several values of a tunable, and is requeued."""
+
+from lives import ONE_MACHINE, step_until_saved
+
+
+def test_an_earlier_command_does_not_give_a_later_ones_result(held):
+    def submit(gain, requeues):
+        return held.submit(*ONE_MACHINE, f"--set=gain={gain}", env={"SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": str(requeues)})
+
+    held.write("tunable gain = 1\nvar u: [0..9] int\niterate k in 0..200 { u += gain + held(if gain > 1 then k else 0) }\nprint max(u)")
+    held.allow(1)
+    assert submit(1, 0).wait().stdout == "200\n"
+    submit(3, 0)
+    step_until_saved(held, 50)
+    held.kill_everything()
+
+    held.allow()
+    refused = submit(1, 1).wait(75)
+    assert refused.stdout == "" and "its own --job" in refused.stderr
+    assert submit(3, 1).wait().stdout == "600\n"
