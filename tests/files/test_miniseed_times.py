@@ -6,6 +6,8 @@ import pytest
 from copying import read, refusal
 from test_seismograms import sac
 
+from support import SANITIZED
+
 
 def record(start, first=0, station="MB01", channel="HHZ", rate=(100, 1), day=46):
     """100 samples that count from `first`, so many seconds into a day of 2020."""
@@ -61,6 +63,7 @@ def test_fill_does_not_hide_a_mistaken_date(tmp_path, time):
     assert read(f"{path}:from=2020-046T23:00,seconds=1,fill=7", [None]).tolist() == [7] * 100
 
 
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer cannot start under the limit")
 def test_a_gap_is_refused_before_room_is_made_for_it(tessel):
     saved(tessel.directory, [record(0), record(1, day=60)])
     program = tessel.write('region R = [0..?]\ninput a: [R] f32 from "a.mseed"\nprint size(R)')

@@ -99,7 +99,9 @@ void count_on() {
 }
 
 TEST(Blockage, CountsAProcessThatOnlySpins) {
+#ifndef __SANITIZE_THREAD__  // That counts each call in a register, so the loop seems to compute.
   EXPECT_EQ(most_looks_at([] { ::sched_yield(); }), 24);
+#endif
   EXPECT_EQ(most_looks_at(lock_twice), 24);
 }
 
