@@ -159,3 +159,16 @@ def test_another_option_does_not_replace_a_result_that_came_of_steering(held):
     for options in ["--set=step=3"], ["--no-fusion"]:
         held.submit(*ONE_MACHINE, *options).wait()
         assert np.load(held.out / "u.npy")[0] == 600
+
+
+@on_one_and_on_two
+@pytest.mark.parametrize("is_missing", ['size(glob("day1.*")) == 0', 'not exists("day1.npy")'])
+def test_real_data_in_place_of_a_stand_in_is_not_passed_over(tessel, tmp_path, machines, is_missing):
+    tessel.write(f'input usual: [0..1] f64\nif {is_missing} {{ write usual to "day1.npy" }}')
+    fill(tmp_path, usual=[1])
+    run(tessel, *machines)
+    fill(tmp_path, day1=[20])
+    assert "day1.npy" in run(tessel, *machines, status=75).stderr
+    fill(tmp_path, usual=[2])
+    run(tessel, *machines, status=None)
+    assert np.load(tmp_path / "day1.npy")[0] == 20

@@ -10,6 +10,7 @@
 #include "base/sealed.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/job_files.h"
+#include "cluster/launch/publishing.h"
 #include "cluster/node/moves.h"
 
 namespace tessel::launch {
@@ -31,13 +32,25 @@ std::string terms_of(const Json& description, const files::Relocation& moved) {
   return to_line(terms);
 }
 
+/// A file may be as any of the job's runs wrote it, since the last need not have come so far.
+std::vector<job::Output> versions_of(const Ledger& ledger, const job::Summary& written) {
+  std::vector<job::Output> writes =
+      ledger.finished_as() ? job::last_writes(written.contents) : published_writes(ledger.folder());
+  std::map<std::string, std::set<std::string>> datasets;
+  for (const job::Output& write : writes) datasets[write.file.path].insert(write.dataset);
+  for (const auto& [path, dataset, hash] : PublishedLog(ledger.folder()).earlier_versions())
+    if (!datasets.contains(path) || datasets.at(path).contains(dataset))
+      writes.push_back({.file = {path}, .dataset = dataset, .hash = hash});
+  return writes;
+}
+
 Run last_run(const Ledger& ledger, const Json& description) {
   const job::Summary written = written_so_far(ledger);
   return {.terms = terms_of(description, node::relocation_in(*ledger.folder())),
           .replaced = ledger.finished_as() ? replaced_inputs(ledger, written) : job::Inputs(),
           .lengthened = lengthened_inputs(ledger),
           .made = matches_added(ledger, written),
-          .writes = job::last_writes(written.contents)};
+          .writes = versions_of(ledger, written)};
 }
 
 bool is_empty(const Run& run) {
@@ -56,7 +69,7 @@ class OwnResults::Comparison {
         terms_(Json::parse(run.terms)),
         as_asked_(std::array{places_in(terms_), files::Places::of(request.job)}) {
     for (const job::Output& write : run.writes)
-      writes_[files::entry_of(write.file.path)].push_back(&write);
+      writes_[files::entry_of(write.file.path)][write.dataset].push_back(&write);
   }
 
   job::Inputs replaced() const {
@@ -69,22 +82,33 @@ class OwnResults::Comparison {
 
   job::Inputs lengthened() const { return as_asked_(run_->lengthened); }
 
-  /// Adds their names, by pattern.
-  void find_made(const fs::path& directory,
-                 std::map<std::string, std::set<std::string>>& found) const {
-    for (const auto& [key, listing] : run_->made)
-      for (const std::string& name : files::names_in(listing))
-        if (is_result(fs::path(listing.path) / name, directory / name))
-          found[listing.dataset].insert(name);
+  /// Adds those that have the run's values to `own`, and those that have only its place to
+  /// `changed`.
+  void find_made(const fs::path& directory, Matches& own, Matches& changed) const {
+    for (const auto& [key, listing] : run_->made) {
+      for (const std::string& name : files::names_in(listing)) {
+        const fs::path then = fs::path(listing.path) / name, now = directory / name;
+        const bool is_there = is_in_place(then, now), is_file = files::stamp_of(now).value != 0;
+        if (!is_there && !is_last_) continue;
+        if (is_file ? has_values(then, now) : is_there && is_last_)
+          own[listing.dataset].insert(name);
+        else if (is_there && is_last_)
+          changed[listing.dataset].insert(name);
+      }
+    }
   }
 
  private:
   /// Whether the file `now` is the one that the run left as `then`. Its place may say so, or its
   /// values. Either will do for the last run. Once another job has followed, it takes both.
   bool is_result(const std::string& then, const std::string& now) const {
-    const bool is_in_place = files::entry_of(now) == files::entry_of(then) ||
-                             now == moved_along(job_directory_, terms_, then);
-    return is_last_ ? is_in_place || has_values(then, now) : is_in_place && has_values(then, now);
+    return is_last_ ? is_in_place(then, now) || has_values(then, now)
+                    : is_in_place(then, now) && has_values(then, now);
+  }
+
+  bool is_in_place(const std::string& then, const std::string& now) const {
+    return files::entry_of(now) == files::entry_of(then) ||
+           now == moved_along(job_directory_, terms_, then);
   }
 
   bool has_values(const std::string& then, const std::string& now) const {
@@ -92,7 +116,10 @@ class OwnResults::Comparison {
     const auto is_held = [&](const job::Output* write) {
       return write->hash != 0 && files::hash_now(*write, now) == write->hash;
     };
-    return writes != writes_.end() && std::ranges::all_of(writes->second, is_held);
+    const auto has_one = [&](const auto& part) {
+      return std::ranges::any_of(part.second, is_held);
+    };
+    return writes != writes_.end() && std::ranges::all_of(writes->second, has_one);
   }
 
   const Run* run_;
@@ -100,7 +127,8 @@ class OwnResults::Comparison {
   fs::path job_directory_;
   Json terms_;
   files::Relocation as_asked_;
-  std::map<std::string, std::vector<const job::Output*>> writes_;  // By `files::entry_of`.
+  // By `files::entry_of`, and then by dataset.
+  std::map<std::string, std::map<std::string, std::vector<const job::Output*>>> writes_;
 };
 
 OwnResults::OwnResults(const Request& request, const Json& earlier)
@@ -108,8 +136,14 @@ OwnResults::OwnResults(const Request& request, const Json& earlier)
       runs_(decode_sealed<std::vector<Run>>(request.job_folder->read(kRecord).value_or(""))
                 .value_or(std::vector<Run>())) {
   Run last = last_run(Ledger(request.job_folder), earlier);
-  if (!is_empty(last))
-    std::erase_if(runs_, [&](const Run& run) { return run.terms == last.terms; });
+  if (const auto same = std::ranges::find(runs_, last.terms, &Run::terms);
+      same != runs_.end() && !is_empty(last)) {
+    std::set<std::string> rewritten;
+    for (const job::Output& write : last.writes) rewritten.insert(write.file.path);
+    for (const job::Output& write : same->writes)
+      if (!rewritten.contains(write.file.path)) last.writes.push_back(write);
+    runs_.erase(same);
+  }
   runs_.push_back(std::move(last));
 }
 
@@ -134,6 +168,21 @@ void OwnResults::require_first_inputs() const {
   }
 }
 
+OwnResults::Matches OwnResults::own_matches() const {
+  const fs::path directory = request_->job.input_directory;
+  Matches own, changed;
+  for (const Comparison& run : runs_like_the_request()) run.find_made(directory, own, changed);
+  for (const auto& [pattern, names] : changed)
+    for (const std::string& name : names)
+      if (!own[pattern].contains(name))
+        throw Refusal(
+            fmt::format("the job looks for {}, which an earlier run wrote, and which has changed "
+                        "since. Move it "
+                        "away to compute it again, or remove {} to take it as an input",
+                        (directory / name).string(), request_->job_folder->path()));
+  return own;
+}
+
 job::Inputs OwnResults::hand_on(const std::function<bool()>& has_same_inputs) {
   const auto is_named = [](const auto& one) { return !files::has_wildcards(one.second.dataset); };
   const bool is_repetition = std::ranges::any_of(runs_.back().made, is_named) && has_same_inputs();
@@ -141,10 +190,8 @@ job::Inputs OwnResults::hand_on(const std::function<bool()>& has_same_inputs) {
     if (!is_repetition || &run != &runs_.back()) std::erase_if(run.made, is_named);
 
   const fs::path directory = request_->job.input_directory;
-  std::map<std::string, std::set<std::string>> made;
-  for (const Comparison& run : runs_like_the_request()) run.find_made(directory, made);
   job::Inputs listings;
-  for (const auto& [pattern, own] : made) {
+  for (const auto& [pattern, own] : own_matches()) {
     files::Names others;
     for (const std::string& name : files::find_matches(directory, pattern)) {
       if (own.contains(name))

@@ -3,6 +3,7 @@
 //
 //   in place of an input      The run is refused, since the first input is gone.
 //   by `glob` or `exists`     Those do not find the file until the run has written it again.
+//                             If it has other values by now, the run is refused.
 //
 // A job with checkpoints has one list of inputs for life, which sees to both. Any other job's
 // directory is cleared for each new run. So what its runs have left is kept in `job.results`, which
@@ -20,6 +21,8 @@ class OwnResults {
 
   /// Throws a Refusal if the request would read one in place of an input.
   void require_first_inputs() const;
+  /// Likewise if it would find one that has been changed, and so may be its user's data.
+  void require_unchanged_matches() const { std::ignore = own_matches(); }
 
   /// Stores the record, and returns the lists of files that the run is to begin with. A program
   /// that asks for a file by its name may mean to build on it, so `exists` passes over one only if
@@ -35,13 +38,15 @@ class OwnResults {
     job::Inputs replaced;             // As it read them.
     job::Inputs lengthened;           // As it left them.
     job::Inputs made;                 // For each pattern, the matches that only its writes added.
-    std::vector<job::Output> writes;  // The last to each file and dataset.
+    std::vector<job::Output> writes;  // Those that its files may hold.
     TESSEL_FIELDS(terms, replaced, lengthened, made, writes)
   };
 
  private:
   class Comparison;
+  using Matches = std::map<std::string, std::set<std::string>>;  // By pattern.
   std::vector<Comparison> runs_like_the_request() const;
+  Matches own_matches() const;
 
   const Request* request_;
   std::vector<Run> runs_;  // The `earlier` job's is the last.

@@ -99,6 +99,10 @@ void Records::require_use_of_point() {
 }
 
 void Records::require_inputs(Course course) {
+  const bool writes_again = course == Course::resume
+                                ? request_.keeps_points() && !has_restart_point()
+                                : course != Course::show_log && has_same_output();
+  if (writes_again) OwnResults(request_, describe(request_)).require_unchanged_matches();
   if (request_.keeps_points()) {
     // With other inputs it would have counted as another job.
     if (course == Course::resume && RestartPoints::is_one_in(*ledger_.folder()))
