@@ -17,6 +17,7 @@
 ## Refuse, or pass over?
 
 A replaced input is gone, so that run is refused. For `glob`, refusing would break a program that writes parts and then gathers them, each time that a shot is added. So the file is left out until it is written again, and the command says so.
+At first its place was enough for that too, which [lost data](bugs/glob_passes_over_real_data_that_replaced_an_output.md). Now it must have the job's values, and with others the run is refused.
 
 Leaving it out for `exists` too would lose data in a program that adds today's input to `total.npy`, if there is one. So `exists` passes over a result only if the inputs are the same.
 A program that numbers its outputs by counting the old ones with `glob` needs a new `--job` for each run.

@@ -14,7 +14,15 @@ That was wrong: on opening a file for writing, the library sets a flag in its su
 We hoped that this would close the first too, but a test of it passed without the change: a mark that has arrived changes the file's date anyway.
 
 **Still open.** Another machine's client may hold the mark in its cache for half a minute. A writer that opens the job's own last file in that time is not seen.
-Keeping every version for some minutes would cover it, and was not built. While an old version exists, other clients go on opening it by its cached name, so writers that do lock would be led into it.
+
+**Why it has no fix.** We tried both ways out with two clients in the guest of `tests/nfs`, on NFS 3 and 4.2, with the same results.
+
+| Way | Trial | Result |
+|---|---|---|
+| See the writer | One client opens a file and writes to its start. The other asks the server for its size and dates, reads it and locks it | All is exactly as without the writer |
+| Keep every old version, so that its late writes land somewhere | One client reads a file. The other replaces it, and the first reads it again | It gets the **old** bytes if the old version has been kept, and the new ones if not |
+
+So saving the work of a writer that has turned its locking off would give old results to ordinary readers, after any job that writes a file twice. Changing the file in place would let such a writer corrupt it, as it does beside h5py.
 
 **Test.** `test_another_users_file_is_kept_since_a_writer_whose_locking_is_off_would_not_show` in `tests/files/test_replacing.py`, and `test_or_to_one_that_held_only_what_a_run_replaces` in `tests/files/test_limits_of_formats.py`. What is open is expected to fail there.
 

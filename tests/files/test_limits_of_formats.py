@@ -72,3 +72,12 @@ def test_a_matrix_of_mostly_negative_zeros_reads_back_from_a_list_of_entries(tes
     np.save(tmp_path / "a.npy", -np.eye(4))
     tessel("run", tessel.write('input a: [0..4, 0..4] f64\nwrite a to "b.npz"\nread a from "b.npz"\noutput c = a'), "--interpret")
     assert np.signbit(np.load(tmp_path / "c.npy")).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="replaced_copies_stay_on_nfs")
+def test_an_addition_on_a_file_server_leaves_no_copy(tessel, tmp_path):
+    build_library(tmp_path / "nfs.so", ON_NFS)
+    with h5py.File(tmp_path / "m.h5", "w") as file:
+        file["first"] = 1
+    tessel("run", tessel.write('write 1 to "m.h5:a"'), "--interpret", env={"LD_PRELOAD": str(tmp_path / "nfs.so"), "ASAN_OPTIONS": "verify_asan_link_order=0"})
+    assert not list(tmp_path.glob("m.replaced-*"))
