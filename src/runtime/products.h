@@ -37,7 +37,7 @@ struct BoundProduct {
 /// NaN or an infinity in the vector must spread through the zeros that it does not store. Finding
 /// out costs an all-reduce, which a large product in a loop cannot afford on every trip. So there
 /// it is done only in the product's first iteration and once any has been found; one that first
-/// appears later stops the job with an error.
+/// appears later stops the job with an error, unless it meets no such zero.
 class Products {
  public:
   explicit Products(Worker& worker);

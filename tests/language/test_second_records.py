@@ -42,6 +42,32 @@ MEANINGS = {
     "pair_for_one_element": (generic("fn both(k: int) = (x[k], 5 * x[k]); [i in R] y = both(i).0"), "[2 2 2]"),
     "pair_of_two_records": (generic("fn both(k: int) = (x[k] * weights[k], x[k]); [i in R] y = both(i).0"), "[100 100 100]"),
     "bounds_from_a_total": (generic("fn span(k: int) { let (lo, hi) = sum(x) * (1, 2); return x[k] + hi - lo }; [i in R] y = span(i)"), "[11 11 11]"),
+    "formula_as_an_argument": (
+        "fn first<R>(x: [R] f64, k: int) = x[0]\n[i in region_of(model)] weights = first(2 * model, i)\nprint weights.b",
+        "[4 4 4]",
+    ),
+    "unused_index": (generic("fn term(i, j: int) = x[j]; [i in R] y = sum[j in R](term(i, j))"), "[6 6 6]"),
+    "indices_of_two_records": (
+        "fn f<R, D>(inout y: [R] f64, d: [D] f64) { fn term(i, j: int) = i * d[j]; [i in R] y = sum[j in D](term(i, j)) / size(D) }\n"
+        "f(model, picks)\nprint model.a[2]",
+        "51",
+    ),
+    "along_the_index": ("var d: ([0..3] f64, [0..2] f64) = 1\n" + generic("[i in R] y = sum[i]((i + 1) * max(x))", "f(d).1"), "[3 3]"),
+    "named_record": (
+        "record Uneven { a: [0..3] f64, b: [0..2] f64 }\nfn square(x: Uneven, k: int) = x[k]^2\nlet u = Uneven(1, 2)\n"
+        "print sum[i in region_of(u)](square(u, i))",
+        "11",
+    ),
+    "named_record_taken_apart": (
+        "fn row(k: int) = weights[k]\nfn ratio(p: (f64, f64)) = p.1 / p.0\n" + generic("[i in R] y = row(i).a + ratio(row(i))"),
+        "[51 51 51]",
+    ),
+    "wider_number": ("record Shot { a: [Line] f32, at: f64 }\nfn last<R, T>(x: [R] T) = max(x)\nprint int(last(Shot(1, 1700000050)))", "1700000050"),
+    "leading_number": (
+        "record Shifted { shift: f64, a: [Line] f64 }\nvar u, v: Shifted = 1\n(u, v) += 2 * (v, 2 * u)\n"
+        "fn f<R>(x: [R] f64) { var y: [R] f64 border like(x) = x; return sum(y) }\nprint f(u), f(v)",
+        "12 20",
+    ),
     "moment": (
         "var image: ([Line, Picks] f64, [Line, Picks] f64) = 1\n"
         "fn f<R>(x: [R] f64) { fn moment(c) = x[c] * c; return sum[c in R](moment(c)) }\nprint f(image)",
@@ -59,6 +85,15 @@ MEANINGS = {
 def test_meaning(tessel, case):
     text, meant = MEANINGS[case]
     assert " ".join(tessel("run", tessel.write(HEAD + text), "--interpret").stdout.split()) == meant
+
+
+@pytest.mark.parametrize(("text", "cure"), [
+    (generic("[i in R] y = sum[j in region_of(picks)](x[i] * picks[j])"), "outside the reduction"),
+    ("fn f<R, D>(x: [R] f64, d: [D] f64) { fn term(i, j: int) = x[i] * d[j]; return sum[i in R](sum[j in D](term(i, j))) }\nprint f(model, picks)",
+     "outside the reduction"),
+    ("record Shifted { a: [Line] f64, b: f64 }\nfn f<R>(x: [R] f64 border 0) = sum[grow(R, 2)](x)\nprint f(Shifted(1, 2))", "over `[0..1]`")])
+def test_refusal(tessel, text, cure):
+    assert cure in tessel("check", tessel.write(HEAD + text), status=1).stderr
 
 
 def test_two_generic_regions_that_are_given_the_same_one_are_refused(tessel):

@@ -217,3 +217,39 @@ def second_record_spellings(rng: random.Random) -> Spellings:
         return f"{whole}{rng.choice(routes)}\n{shown}"
 
     return without_records(apart + plain), [program(body) for body in bodies]
+
+
+NUMBER_TERMS = [
+    "x[i]",
+    "square_at(x - 1, i)",
+    "max(square_at(x, i), min(x))",
+    "sum[j in R](kernel(i, j))",
+    "sum[j in R](second(i, j))",
+    "sum[j in R where j <= i](x[j])",
+    "rank_at(x, i)",
+    "rank_at(w, i)",
+    "named_at(w, i)",
+    "sum[i](doubled(i + 1) * max(x))",
+    "sum[j in R](named_at(w, j))",
+]
+NUMBER_HELPERS = """fn square_at<S>(v: [S] int, k: int) = v[k] * v[k]
+fn rank_at<S>(v: [S] int, k: int) { let own = v[k]; return count[j in S](v[j] < own) }
+fn named_at(v: Model, k: int) = 3 * v[k]
+"""
+
+
+def number_field_spellings(rng: random.Random) -> Spellings:
+    """A field that is a number, in any place, means what an array of one element does."""
+    regions = [*rng.choices(["X", "Z"], k=rng.choice([1, 2])), ""]
+    rng.shuffle(regions)
+    formula = f" {rng.choice('+-*')} ".join(rng.choices(NUMBER_TERMS, k=rng.choice([1, 2])))
+    statement = rng.choice(["[i in R] y = {}", "[i in R] y[i] += {}", "[i in R where ({}) % 2 == 0] y = 1", "y = sum[i in R]({})"])
+    body = f"fn kernel(i, j: int) = x[i] * x[j]\nfn second(i, j: int) = x[j]\nvar y = x\n{statement.format(formula)}\n"
+    text = rng.choice([
+        f"fn g<R>(x: [R] int) {{\n{body}return y\n}}\nlet y = g(u)\n",
+        "let x = u\n" + body.replace(" in R", " in region_of(x)"),
+    ])
+    whole = declarations(rng, regions)[1] + HELPERS + NUMBER_HELPERS + text + "print sum(y), sum(y * v)"
+    # One that is never called would be checked without an index.
+    whole = re.sub(r"fn (\w+\().*\n", lambda found: found[0] if whole.count(found[1]) > 1 else "", whole)
+    return re.sub(r"(f\d): int", r"\1: [0..1] int", whole), [whole]

@@ -17,7 +17,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
-from field_programs import field_index_spellings, second_record_spellings, unlike_field_spellings
+from field_programs import field_index_spellings, number_field_spellings, second_record_spellings, unlike_field_spellings
 from record_programs import record_spellings
 from signature_programs import signature_spellings
 
@@ -28,6 +28,7 @@ KINDS = {
     "unlike_fields": unlike_field_spellings,
     "field_indices": field_index_spellings,
     "second_record": second_record_spellings,
+    "number_fields": number_field_spellings,
     "signatures": signature_spellings,
 }
 

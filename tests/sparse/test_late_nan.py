@@ -1,7 +1,5 @@
 """A NaN that reaches a large product after its loop's first iteration."""
 
-import pytest
-
 PROGRAM = """region R = [0..2000]
 var A: [R, R] f64
 [i in R] { A[i, i] = 1; A[i, 0] = 1 }
@@ -14,6 +12,10 @@ print min(y)
 """
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/late_nan_in_a_full_column_is_refused.md")
 def test_one_in_a_full_column_meets_no_zero(tessel):
     assert tessel("run", tessel.write(PROGRAM), "-n", 2).stdout == "inf\n"
+
+
+def test_one_in_a_column_that_lacks_an_entry_stops_the_job(tessel):
+    program = tessel.write(PROGRAM.replace("A[i, 0] = 1", "A[i, int(i == 1500)] = 1"))
+    assert "would spread through the zeros" in tessel("run", program, "-n", 2, status=1).stderr

@@ -38,6 +38,8 @@ ArrayExpr check_one_value(Context& context, const syntax::Parameter& parameter,
                           const Syntax& written) {
   const auto elements =
       is_tuple(context, parameter.type) ? wanting_elements(context) : std::nullopt;
+  const Temporarily apart(context.names.taken_apart,
+                          is_tuple(context, parameter.type) ? &written : nullptr);
   Expr value = check_value(context, written);
   if (parameter.inout) value = as_target(context, std::move(value));
   return {std::move(value), {}, written.span, name_of_place(context, written) != nullptr};

@@ -151,7 +151,7 @@ void check_assign(Context& context, const syntax::Assign& statement, Span span) 
     const std::string& code = mistake.diagnostic.code;
     const bool are_unlike = code == "several-fields" || code == "different-fields" ||
                             code == "rank-mismatch" || code == "region-order" ||
-                            code == "scalar-in-parallel";
+                            code == "scalar-in-parallel" || code == "array-as-value";
     if (!are_unlike || statement.target.kind != Kind::tuple || !context.domains.empty() ||
         context.failures != failures)
       throw;

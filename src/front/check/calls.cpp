@@ -266,6 +266,39 @@ std::optional<Entity> call_with(Context& context, const FunctionName& declared, 
   return result;
 }
 
+/// Gives `callee` the tie if that picks among results which it would otherwise give for every
+/// field.
+void try_tie(Context& context, FunctionName& callee, TiePointer tie, const Arguments& arguments,
+             Span span, Stands stands) {
+  const auto type_of_result = [&] {
+    std::optional<Type> type;
+    const bool passes = would_pass(context, [&] {
+      const auto result = call_with(context, callee, arguments, span, stands);
+      if (const Expr* value = result ? std::get_if<Expr>(&*result) : nullptr) type = value->type;
+    });
+    return passes ? type : std::nullopt;
+  };
+  const std::optional<Type> without = type_of_result();
+  if (without && without->is_scalar() && callee.tie) return;
+  std::swap(callee.tie, tie);
+  if (const std::optional<Type> with = type_of_result();
+      !with || (without && size_of(*with) >= size_of(*without)))
+    callee.tie = tie;
+}
+
+/// In a formula that goes by field, `f(m, i)` is of one field even if `f` names the record's type.
+TiePointer tie_of_named_records(const Context& context, const FunctionName& callee,
+                                const Syntax& call) {
+  const Names& names = context.names;
+  const bool goes_by_field =
+      !names.tie || names.tied == Names::Tied::none || names.tie->has_named_records;
+  if (!callee.tie || !callee.tie->is_certain || !goes_by_field || names.taken_apart == &call)
+    return nullptr;
+  Tie tie = *callee.tie;
+  tie.has_named_records = true;
+  return std::make_shared<const Tie>(std::move(tie));
+}
+
 std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands stands) {
   const auto depth = deeper(context, call.span, kLevelsPerCall);
   if (is_reduction_use(context, call)) return check_fold(context, call);
@@ -288,29 +321,18 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
     Arguments arguments =
         check_arguments(context, function->syntax->name, parameters, arguments_of(call), call.span);
     FunctionName callee_here = *function;
-    const Takes narrowed = taken_by(context, [&] { tie_call(context, callee_here, arguments); });
+    const Takes narrowed =
+        taken_by(context, [&] { tie_call(context, callee_here, arguments, call.span); });
     // For `x: [R] T`, either R stands for several regions, or T for a tuple.
     for (std::size_t i = 0; i < arguments.size() && !function->module->is_library; ++i)
       if (arguments[i] && group_in(*arguments[i]) &&
           parameters[i].type.kind == syntax::TypeExpr::Kind::array)
         require_one_meaning(context, *group_in(*arguments[i]), call.span,
                             [&] { call_anything(context, call, stands); });
-    if (TiePointer tie = inherited_tie(context, callee_here, arguments)) {
-      const auto type_of_result = [&] {
-        std::optional<Type> type;
-        const bool passes = would_pass(context, [&] {
-          const auto result = call_with(context, callee_here, arguments, call.span, stands);
-          if (const Expr* value = result ? std::get_if<Expr>(&*result) : nullptr)
-            type = value->type;
-        });
-        return passes ? type : std::nullopt;
-      };
-      // The tie only picks among results that it would otherwise give for every field.
-      const std::optional<Type> untied = type_of_result();
-      callee_here.tie = std::move(tie);
-      if (const std::optional<Type> tied = type_of_result(); !tied || tied == untied)
-        callee_here.tie = nullptr;
-    }
+    if (TiePointer tie = inherited_tie(context, callee_here, arguments))
+      try_tie(context, callee_here, std::move(tie), arguments, call.span, stands);
+    else if (TiePointer wider = tie_of_named_records(context, callee_here, call))
+      try_tie(context, callee_here, std::move(wider), arguments, call.span, stands);
     std::optional<Entity> result;
     const Takes takes = taken_by(context, [&] {
       note_taken(context, narrowed);

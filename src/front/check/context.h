@@ -274,6 +274,8 @@ struct Names {
   /// argument, and any does in a reduction that uses the index.
   enum class Tied { none, generic_groups, all_groups } tied = Tied::generic_groups;
 
+  const Syntax* taken_apart = nullptr;  // The `f(i)` of `f(i).vp`, or an argument for a tuple.
+
   Names with(Scope scope) const {
     Names inner = *this;
     inner.scopes.push_back(std::move(scope));
@@ -347,7 +349,8 @@ struct Context {
   /// whether the other reading is being tried.
   std::shared_ptr<const Group> tuple_in_doubt;
   bool joins_tuples = false;
-  Takes taken = Takes::nothing;  // See `taken_by` in field_indices.h.
+  Takes taken = Takes::nothing;      // See `taken_by` in field_indices.h.
+  std::vector<Expr> tied_arguments;  // Of all the tied calls so far.
   struct Use {
     Span span;
     bool generic;

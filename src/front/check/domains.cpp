@@ -181,6 +181,8 @@ void close_with_items(Context& context, Domain& domain, const std::vector<Item>&
       take_place(context, domain, rest[d], item.namesakes[d]);
     for (int d = 0; d < item.region.rank() && item.written; ++d)
       tie_to_region(context, rest[d], *item.written, item.region.name(d));
+    for (std::size_t d = 0; d < item.namesakes.size() && !item.written; ++d)
+      tie_index(context, rest[d], context.variables[item.namesakes[d]].tie);
     rest = rest.subspan(item.region.rank());
   }
   domain.outer_position = outer_position(context, domain);

@@ -129,6 +129,8 @@ struct Tie {
   std::vector<VariableId> indices;   // Of a call: all such indices that are in force there.
   bool is_inherited = false;         // The call has no index, but stands in a function that has.
   std::set<std::size_t> free_parts;  // Of a tuple: those that do not depend on the index.
+  bool has_named_records =
+      false;  // Those over the field's regions stand for it, as generic ones do.
 };
 
 /// A name whose declaration had a mistake. Statements that use it are dropped in silence.

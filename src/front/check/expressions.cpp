@@ -95,6 +95,7 @@ void note_measured_dimension(Context& context, const Syntax& call, std::size_t d
 }
 
 Entity check_field(Context& context, const Syntax& written) {
+  const Temporarily apart(context.names.taken_apart, written.operands.data());
   Entity whole = check_entity(context, written.operands[0]);
   if (const Group* group = std::get_if<Group>(&whole);
       group && !names_part_of_element(context, *group, written.text))
@@ -161,7 +162,8 @@ Expr check_subscript(Context& context, const Syntax& written) {
   Expr value = std::get<Expr>(std::move(base));
   if (is_group && value.type.is_scalar() && subscripts.size() == 1 &&
       subscripts[0].op == Op::variable && tie_of(context, subscripts[0]))
-    return value;  // A number among the fields is its own only element.
+    // A number among the fields is its own only element, but the formula still uses the index.
+    return select(compare(Op::equal, subscripts[0], integer(0)), value, value);
   if (!is_group && !subscripts.empty() && integer_literal(subscripts[0]) &&
       (value.type.kind == Type::Kind::tuple || !find_free_index(context, value)))
     refuse_part_of_formula(context, written.operands[0],

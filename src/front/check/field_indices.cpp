@@ -4,6 +4,7 @@
 
 #include "front/check/captures.h"
 #include "front/check/expressions.h"
+#include "front/check/facts.h"
 #include "front/check/field_regions.h"
 #include "front/check/groups.h"
 #include "front/check/names.h"
@@ -115,6 +116,30 @@ Given given_to(const FunctionName& callee, const Arguments& arguments) {
   return given;
 }
 
+/// Of several indices, a call goes by the innermost for which it is given a group.
+TiePointer tie_among(const Context& context, const Given& given,
+                     std::span<const VariableId> in_force, Span call) {
+  TiePointer innermost, with_group;
+  for (const VariableId& index : in_force) {
+    if (!follows_index(given.values, {&index, 1})) continue;
+    innermost = context.variables[index].tie;
+    const auto is_own = [&](const Group& one) { return has_field(context, one, innermost->field); };
+    if (!innermost || std::ranges::none_of(given.groups, is_own)) continue;
+    if (with_group && !are_related(context, with_group->field, innermost->field))
+      refuse_two_records(context, call);
+    with_group = innermost;
+  }
+  if (with_group) return with_group;
+  return innermost ? innermost : tie_of(context, given.values);
+}
+
+Given named_in(const Context& context, const Syntax& written) {
+  Given given;
+  for (const auto& [id, use] : used_names(context, written))
+    if (const Symbol* symbol = find_local(context, id)) given.add(symbol->entity);
+  return given;
+}
+
 bool has_generic_region(const syntax::Function& function, const syntax::TypeExpr& array) {
   return std::ranges::any_of(function.generics, [&](const syntax::Name& generic) {
     return array.extent && std::ranges::any_of(array.extent->operands, [&](const Syntax& item) {
@@ -147,6 +172,10 @@ void tie_to_region(Context& context, VariableId variable, const Syntax& region,
              names_several_regions(context, region)) {
     tie = context.names.tie;
   }
+  tie_index(context, variable, std::move(tie));
+}
+
+void tie_index(Context& context, VariableId variable, TiePointer tie) {
   if (!tie) return;
   context.variables[variable].tie = std::move(tie);
   Symbol& in_force = context.names.scopes.back()
@@ -159,7 +188,8 @@ bool is_tied(const Context& context, const Group& group) {
   const Names& names = context.names;
   if (!names.tie || names.tied == Names::Tied::none) return false;
   if (names.tied == Names::Tied::all_groups) return agree(group.shape, names.tie->field.shape);
-  return group.shape.is_generic && has_field(context, group, names.tie->field);
+  return (group.shape.is_generic || names.tie->has_named_records) &&
+         has_field(context, group, names.tie->field);
 }
 
 Takes taken_by(Context& context, const std::function<void()>& check) {
@@ -188,6 +218,42 @@ bool has_field_index(const Context& context) {
          find_local(context, context.field_indices);
 }
 
+bool has_field_index(const Context& context, const Group& group) {
+  const auto is_own = [&](const TiePointer& tie) {
+    return tie && tie->is_certain &&
+           relation_to(context, group.shape, names_in(context, group), tie->field) !=
+               Relation::unrelated;
+  };
+  if (context.names.tie) return is_own(context.names.tie);
+  return std::ranges::any_of(indices_in_force(context), [&](VariableId index) {
+    return is_own(context.variables[index].tie);
+  });
+}
+
+bool names_index_in_force(const Context& context, const Syntax& written) {
+  const std::vector<VariableId> in_force = indices_in_force(context);
+  return !in_force.empty() && follows_index(named_in(context, written).values, in_force);
+}
+
+void require_one_element(Context& context, const Group& group, Span use) {
+  if (context.domains.empty()) return;
+  for (const VariableId index : context.domains.back().indices)
+    if (const VariableFacts& facts = context.variables[index];
+        facts.tie && group.shape.is_generic && has_field(context, group, facts.tie->field) &&
+        facts.dimension.bounds != value_numbers(context, point_region().box)[0])
+      throw Mistake("several-fields", use,
+                    "one field of {} is a number, so its region cannot be moved or resized",
+                    quote(context, use))
+          .help("declare that field as an array over `[0..1]`");
+}
+
+void refuse_two_records(const Context& context, Span use) {
+  throw Mistake("several-fields", use,
+                "{} reads two records over different regions, each at an index of one field",
+                quote(context, use))
+      .help("read the outer one outside the reduction, or write this for each field");
+}
+
 TiePointer tie_of(const Context& context, const Expr& value) {
   TiePointer best;
   find_tie(context, value, indices_in_force(context), best);
@@ -207,9 +273,7 @@ TiePointer tie_of_new(const Context& context, Origin origin, const Expr* value) 
 
 bool names_field_index(const Context& context, const Syntax& written) {
   if (indices_in_force(context).empty()) return false;
-  Given given;
-  for (const auto& [id, use] : used_names(context, written))
-    if (const Symbol* symbol = find_local(context, id)) given.add(symbol->entity);
+  const Given given = named_in(context, written);
   const TiePointer tie = tie_of(context, given.values);
   return tie && tie->is_certain && given.has_generic_group(context, tie->field);
 }
@@ -224,11 +288,11 @@ void require_certain(const Context& context, const Tie& tie, Span use) {
             "function");
 }
 
-void tie_call(Context& context, FunctionName& callee, Arguments& arguments) {
+void tie_call(Context& context, FunctionName& callee, Arguments& arguments, Span call) {
   const std::vector<VariableId> in_force = indices_in_force(context);
   if (in_force.empty()) return;
   const Given given = given_to(callee, arguments);
-  const TiePointer found = tie_of(context, given.values);
+  const TiePointer found = tie_among(context, given, in_force, call);
   if (!found) return;
   const bool has_index = follows_index(given.values, in_force) ||
                          (context.names.tie && context.names.tie->is_certain && found->is_certain);
@@ -237,6 +301,7 @@ void tie_call(Context& context, FunctionName& callee, Arguments& arguments) {
   const bool may_see_group = !given.groups.empty() || !callee.module->is_library;
   if (!is_generic && !(has_index && may_see_group)) return;
   callee.tie = std::make_shared<const Tie>(Tie{field, has_index, in_force});
+  std::ranges::copy(given.values.operands, std::back_inserter(context.tied_arguments));
   // A parameter that is one array can only mean the one field.
   for (std::size_t i = 0; i < arguments.size(); ++i) {
     std::optional<ArrayExpr>& argument = arguments[i];
@@ -260,8 +325,9 @@ TiePointer inherited_tie(const Context& context, const FunctionName& callee,
 
 std::string key_of_ties(const Context& context, const TiePointer& tie, std::span<const Expr> values,
                         std::span<const DimensionName> passed) {
-  std::string key = fmt::format("{} {} {:d}{:d}:", shape_key(tie->field.shape), tie->field.number,
-                                tie->is_certain, tie->is_inherited);
+  std::string key =
+      fmt::format("{} {} {:d}{:d}{:d}:", shape_key(tie->field.shape), tie->field.number,
+                  tie->is_certain, tie->is_inherited, tie->has_named_records);
   for (const auto& names : tie->field.names) key += fmt::format("{};", fmt::join(names, ","));
   for (const DimensionName name : passed)
     key += is_field_dimension(context, name, tie->field) ? '+' : '-';

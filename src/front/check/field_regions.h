@@ -18,6 +18,9 @@ enum class Relation {
 /// Of a group with this shape and these dimensions to the regions that `field` is one of.
 Relation relation_to(const Context& context, const Shape& shape, const FieldNames& names,
                      const Field& field);
+inline bool are_related(const Context& context, const Field& one, const Field& other) {
+  return relation_to(context, one.shape, one.names, other) != Relation::unrelated;
+}
 bool has_field(const Context& context, const Group& group, const Field& field);
 /// Whether the dimension is one of those regions', and not one that all the fields share.
 bool is_field_dimension(const Context& context, DimensionName name, const Field& field);

@@ -121,7 +121,7 @@ Entity take_field(Context& context, const Group& group, Takes takes, Span span) 
 /// a whole group. As in the statement that calls it, that group then gives the same field.
 bool mixes_fields(const Context& context, const FormulaType& type) {
   const Names& names = context.names;
-  return names.tie && names.tied == Names::Tied::generic_groups &&
+  return names.tie && !names.tie->has_named_records && names.tied == Names::Tied::generic_groups &&
          context.taken == Takes::elements && type.shape &&
          agree(*type.shape, names.tie->field.shape) &&
          !(type.formula && type.formula->kind == Syntax::Kind::tuple);
@@ -203,7 +203,10 @@ syntax::Assign expanded(const syntax::Assign& written, const FormulaType& type, 
 
 Entity one_field(Context& context, Entity entity, Span span) {
   const Group* group = std::get_if<Group>(&entity);
-  return group ? take_field(context, *group, Takes::elements, span) : std::move(entity);
+  if (!group) return entity;
+  Entity field = take_field(context, *group, Takes::elements, span);
+  if (std::holds_alternative<Expr>(field)) require_one_element(context, *group, span);
+  return field;
 }
 
 Entity one_region(Context& context, Entity entity, Span span) {
@@ -260,7 +263,7 @@ Entity once_for_all_fields(Context& context, const Syntax& written,
   const std::size_t emitted = context.out->size();
   Entity entity = check();
   if (context.names.typing && context.out->size() > emitted && !field_of(context, written) &&
-      !uses_outer_index(context, {entity}))
+      !uses_outer_index(context, {entity}) && !names_index_in_force(context, written))
     context.names.typing->parts[&written].made = std::make_shared<const Entity>(entity);
   return entity;
 }

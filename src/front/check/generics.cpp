@@ -172,7 +172,10 @@ void deduce_generics(Context& context, const Signature& signature, const Argumen
             .label(value->op == Op::element ? "this is a distributed array"
                                             : "this is " + a_value_of(value->type))
             .help("a short part of a distributed array is one, as in `a[i, 0..16]`");
-      deduction.from_type(type, *value, Given::value);
+      // A number among a record's fields is data, as its arrays are.
+      const syntax::Name& name = signature.parameters[i]->name;
+      const bool is_field = !name.meanings.empty() && context.name_facts[name.id()].whole;
+      deduction.from_type(type, *value, is_field ? Given::array : Given::value);
     }
   }
   for (const std::size_t i : filled)

@@ -148,7 +148,8 @@ Group as_group_of_type(Context& context, const syntax::Name& name, const GroupTy
     const std::string what = fmt::format("the field `{}` of `{}`", suffix.substr(1), name.text);
     Entity& field = fields.emplace_back(ArrayExpr{value.entity, {}, name.span}).entity;
     if (!wanted.region) {
-      field = coerce(context, value_of(context, field, value.span), wanted.type, what);
+      field = with_source(coerce(context, value_of(context, field, value.span), wanted.type, what),
+                          Expr::Source::named);
       continue;
     }
     require_over(context, value, *wanted.region, what, value.span);

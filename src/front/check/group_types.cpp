@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "front/check/expressions.h"
 #include "front/check/field_indices.h"
 #include "front/check/names.h"
 #include "front/check/regions.h"
@@ -26,8 +27,12 @@ FieldType check_field_type(Context& context, const syntax::TypeExpr& type,
   const Region region = settle(context, check_extent(context, *type.extent), type.span);
   box_of(region, type.extent->span);
   const Type element = check_type(context, type.parts[0]);
-  if (formula.numbers.contains(field))
+  if (formula.numbers.contains(field)) {
+    // A number has no border, but typing must see that the later fields take theirs from a group.
+    if (type.border && is_border_like(*type.border))
+      one_region(context, check_entity(context, type.border->operands[1]), type.border->span);
     return is_point(context, region) ? FieldType{element} : FieldType{element, region};
+  }
   return {element, region, check_border(context, type, element), type.storage};
 }
 

@@ -104,6 +104,9 @@ ArrayView check_array_place(Context& context, const Syntax& written) {
 Expr check_place(Context& context, const Syntax& written) {
   const Syntax& name = require_place(context, written, "to compare, write `==`");
   Expr target = as_target(context, check_value(context, written));
+  if (written.kind == Kind::subscript && target.op == Op::select &&
+      reads_alike(target.operands[1], target.operands[2]))
+    target = Expr(target.operands[1]);  // `x[i]`, for a field that is a number.
   const Expr& root = root_of(target);
   if (written.kind == Kind::subscript && root.op != Op::element && root.op != Op::variable &&
       root.type.is_composite())

@@ -279,6 +279,7 @@ bool stays_within_field(const Context& context, const FormulaType& type, const T
 std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, FormulaType::Kind kind) {
   const Temporarily all(context.names.tied, Names::Tied::none);
   const Temporarily of_no_field(context.taken, Takes::nothing);
+  const std::size_t first_own = context.variables.size(), earlier = context.tied_arguments.size();
   FormulaType type{kind};
   std::vector<CheckedUse> fields = check_each_field(
       context, call, type,
@@ -287,8 +288,16 @@ std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, Formul
   if (std::ranges::none_of(type.parts, goes_by_field))
     return result_of(context, std::move(fields[0]), call.span);
   const FormulaType* outer = context.names.typing;
-  for (const CheckedUse& field : fields)
-    if (const TiePointer tie = tie_of(context, field.fold);
+  // To pass an index is to use it, even if nothing is left of it once the call is written out.
+  const auto is_own = [&](const Expr& part) {
+    return part.op == Op::variable && part.id >= first_own;
+  };
+  std::vector<const Expr*> used;
+  for (const Expr& argument : std::span(context.tied_arguments).subspan(earlier))
+    if (!find_expr(argument, is_own)) used.push_back(&argument);
+  for (const CheckedUse& field : fields) used.push_back(&field.fold);
+  for (const Expr* value : used)
+    if (const TiePointer tie = tie_of(context, *value);
         tie && stays_within_field(context, type, *tie, call.span))
       return std::nullopt;
   // In code over a generic region, a named tuple too would be an array of pairs for one array.
@@ -303,6 +312,27 @@ std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, Formul
   result = define(context, {"", call.span}, std::move(result));
   context.variables[VariableId(result.id)].is_early = true;
   return result;
+}
+
+/// The first field of the regions that a bracket's items run over.
+std::optional<Field> field_of_bracket(Context& context, Syntax bracket) {
+  std::erase_if(bracket.operands, [](const Syntax& item) { return item.is_clause(); });
+  const auto forget_field = [](const auto& self, Syntax& part) -> void {
+    part.expansion = nullptr;
+    for (Syntax& operand : part.operands) self(self, operand);
+  };
+  forget_field(forget_field, bracket);
+  std::optional<Field> field;
+  would_pass(context, [&] {
+    FormulaType type{FormulaType::Kind::regions};
+    const Temporarily innermost(context.names.typing, &type);
+    const Temporarily all(context.names.tied, Names::Tied::none);
+    const Pushed scope(context.names.scopes);
+    const Pushed domain(context.domains, {.is_reduction = true});
+    check_domain(context, bracket);
+    field = field_of(context, bracket);
+  });
+  return field;
 }
 
 }  // namespace
@@ -339,7 +369,13 @@ Expr check_fold(Context& context, const Syntax& call) {
   const bool uses_index = may_join && context.names.tied != Names::Tied::none;
   const Temporarily tied(context.names.tied,
                          uses_index ? Names::Tied::all_groups : context.names.tied);
-  return result_of(context, check_as_fold(context, call, Joining::nothing), call.span);
+  const std::optional<Field> own =
+      may_join && bracket ? field_of_bracket(context, *bracket) : std::nullopt;
+  CheckedUse checked = check_as_fold(context, call, Joining::nothing);
+  if (const TiePointer tie = tie_of(context, checked.fold);
+      tie && own && !are_related(context, *own, tie->field))
+    refuse_two_records(context, call.span);
+  return result_of(context, std::move(checked), call.span);
 }
 
 Expr check_scan(Context& context, const Syntax& scan) {

@@ -110,7 +110,8 @@ Expr countable(Context& context, const Expr& box, Expr count, Span span) {
 Entity size(const BuiltinCall& call) {
   Entity entity = check_entity(call.context, call.arguments[0]);
   if (const auto* group = std::get_if<Group>(&entity); group && call.arguments.size() == 1) {
-    if (has_field_index(call.context) && (!call.context.names.tie || group->shape.is_generic))
+    if (has_field_index(call.context, *group) &&
+        (!call.context.names.tie || group->shape.is_generic))
       throw Mistake("several-fields", call.span,
                     "{} could count this field's elements, or those of all the fields",
                     quote(call.context, call.span))
