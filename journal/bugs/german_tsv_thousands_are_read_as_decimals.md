@@ -6,8 +6,8 @@
 
 **Cause.** Only semicolons, or a column that was read, raised a doubt about a point.
 
-**Fix.** A decimal comma in any column does. It settles nothing, since `1,2` may be a list.
+**Fix.** A decimal comma in any column does. It settles nothing, since `1,2` may be a list, and a decimal point in any column removes it. At first only the comma's own row was searched for one, as a check found.
 
-**Cost.** Rows with a comma in some text are looked through once more.
+**Cost.** All of a row's cells are looked at, until one shows a decimal point.
 
 **Test.** `tests/files/test_table_lines.py`: "thousands beside decimal commas".

@@ -6,7 +6,7 @@
 
 **Cause.** Their empty name is only a space, so the header passed for a title.
 
-**Fix.** One space before a header that is a name short, above rows that start with an integer and no space, raises the usual doubt.
+**Fix.** One space before a header that is a name short, above rows that start with an integer and no space, raises the usual doubt. A check found that this refused Fortran's titles, so the rows must also have single spaces, and count from 0 if the header has a capital.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The tab was taken to indent a comment.
 
-**Fix.** Such a line is a row if it has a row's cells and can be read.
+**Fix.** Such a line is in doubt if it has a row's cells and a number, and `comments=` settles it. The first fix took it for a row, and a check found that an indented comment then became a row of NaN.
 
 **Cost.** None.
 

@@ -60,6 +60,10 @@ class EmptyRows {
 class MarkedRows {
  public:
   void see_comment(const TableLayout& layout, std::string_view text, LineNumber line) {
+    // A tab may indent a comment, or end an empty cell.
+    if (layout.separator == '\t' && text.starts_with('\t') && split_cells(text, '\t', cells_) &&
+        layout.fits(cells_) && !layout.reads_text(cells_) && std::ranges::any_of(cells_, is_number))
+      keep_first(first_after_a_tab_, line);
     text.remove_prefix(text.find_first_not_of(" \t"));
     const std::string_view rest = text.substr(std::min(text.find_first_not_of("#%"), text.size()));
     if (!split_cells(rest, layout.separator, cells_) || !layout.fits(cells_) ||
@@ -74,11 +78,13 @@ class MarkedRows {
   void see_row(const Cells& cells) {
     has_row_with_[initial_of(cells[0])] = true;
     has_rows_ = true;
+    has_first_cells_ = has_first_cells_ || !cells[0].empty();
     --surplus_;
   }
 
   void finish(const TableLayout& layout) const {
     LineNumber line = has_rows_ && surplus_ <= 0 ? 0 : any_;
+    if (has_first_cells_) keep_first(line, first_after_a_tab_);
     for (int initial = 0; initial < kInitials; ++initial)
       if (!has_row_with_[initial]) keep_first(line, first_with_[initial]);
     if (line != 0 && !layout.stated.has_comments)
@@ -90,10 +96,10 @@ class MarkedRows {
 
  private:
   Cells cells_;
-  LineNumber any_ = 0;
+  LineNumber any_ = 0, first_after_a_tab_ = 0;
   std::array<LineNumber, kInitials> first_with_{};
   std::array<bool, kInitials> has_row_with_{};
-  bool has_rows_ = false;
+  bool has_rows_ = false, has_first_cells_ = false;
   std::int64_t surplus_ = 0;  // Of the marked rows over the others.
 };
 
@@ -295,7 +301,8 @@ class Audit {
   /// A number such as 0,5 or 12.25 shows which mark is the decimal one.
   void note_decimals(std::string_view row) {
     const bool has_comma = row.find(',') != kNone;
-    if (has_comma && layout_.separator != ',' && !layout_.others_have_commas) {
+    if (layout_.separator != ',' && !layout_.others_have_points &&
+        ((has_comma && !layout_.others_have_commas) || row.find('.') != kNone)) {
       for (const std::string_view cell : cells_)
         if (starts_as_number(cell))
           note_mark(cell, layout_.others_have_commas, layout_.others_have_points);

@@ -21,11 +21,7 @@ TableLayout::Role TableLayout::role_of(std::string_view line) const {
     return stated.keeps_empty_rows == true && (width == 1 || is_empty_row(line)) ? Role::row
                                                                                  : Role::blank;
   if (line == header || units.contains(line) || titles.contains(line)) return Role::header;
-  if (stated.has_comments == false || !is_comment(line)) return Role::row;
-  if (separator != '\t' || !line.starts_with('\t')) return Role::comment;
-  // The tab may indent a comment, or end an empty cell.
-  const Cells cells = cells_of(line, separator);
-  return fits(cells) && !reads_text(cells) ? Role::row : Role::comment;
+  return stated.has_comments != false && is_comment(line) ? Role::comment : Role::row;
 }
 
 bool TableLayout::is_empty_row(std::string_view line) const {

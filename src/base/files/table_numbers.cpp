@@ -159,9 +159,11 @@ void expect_no_row_names(TopLines& top, std::size_t index, const TableLayout& la
   };
   const bool is_list = named > 1 && layout.separator != ' ' &&
                        above.find(std::string{layout.separator, ' '}) == kNone;
-  const bool lacks_first_name = layout.separator == ' ' && above.find_first_not_of(' ') == 1 &&
-                                !row.starts_with(' ') &&
-                                is_bare_integer(row.substr(0, row.find(' ')));
+  // Fortran starts a title with a space too, but that has a capital, or its rows are lined up.
+  const bool lacks_first_name =
+      layout.separator == ' ' && above.find_first_not_of(' ') == 1 && row.find("  ") == kNone &&
+      is_bare_integer(row.substr(0, row.find(' '))) &&
+      (row.starts_with("0 ") || std::isupper(static_cast<unsigned char>(above[1])) == 0);
   if (names[0].empty() || lacks_first_name || names[0] == "V1" || is_quoted ||
       (is_list && !names.back().empty() && std::ranges::any_of(rows, ends_in_a_value)))
     throw Malformed(fmt::format(
