@@ -147,7 +147,7 @@ bool Products::check_vector(const plan::Product& planned, sparse::NonFinite& non
   const bool is_first_trip = progress.trips() < frame.get<std::int64_t>(planned.first_trip);
   if (planned.repeats && worker_.team.tiles() > 1 && matrix.sparse->shape().size() > kSmallMatrix &&
       !is_first_trip && !progress.products_met_nan) {
-    if (non_finite.has_found_any())
+    if (non_finite.has_found_any(for_each_tile_))
       worker_.traps.note({.moment = progress.moment, .details = {.check = planned.meets_zeros}});
     worker_.traps.suspect();
     return false;

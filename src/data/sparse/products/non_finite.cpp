@@ -37,6 +37,30 @@ void add_elements(const kernel::Context*, const kernel::ProductCall* call) {
   kernel::multiply_panels<kDirection>(steps, *call);
 }
 
+/// A product that ignores the matrix's values, ready to emit. `fill` gets each block of zeros.
+std::unique_ptr<Product> add_up(const std::shared_ptr<const Operator>& matrix, bool transposed,
+                                const ForEachTile& for_each_tile, const auto& fill) {
+  auto sums = std::make_unique<Product>(
+      matrix, transposed,
+      Arithmetic{.along = add_elements<kernel::Direction::along>,
+                 .across = add_elements<kernel::Direction::across>,
+                 .vector_bytes = sizeof(double),
+                 .result_bytes = sizeof(double),
+                 .states = scatter::Combiner::sum(sizeof(double), sizeof(double))});
+  sums->begin_feed();
+  for (int tile = 0; const SidePlan::Owner& owner : sums->fed_side().owners) {
+    for (std::int64_t block = 0; block < owner.blocks.count(); ++block) {
+      std::vector<double> terms(owner.sizes[block]);
+      fill(tile, block, terms);
+      sums->feed(tile, block, reinterpret_cast<const char*>(terms.data()));
+    }
+    ++tile;
+  }
+  sums->multiply(for_each_tile, {});
+  sums->begin_emit(for_each_tile);
+  return sums;
+}
+
 }  // namespace
 
 NonFinite::NonFinite(const Product& product, bool transposed, const Type& number, int lanes,
@@ -68,8 +92,31 @@ void NonFinite::inspect(int tile, std::int64_t block, const char* column) {
     inspect(tiles_[tile], block, std::span(reinterpret_cast<const double*>(column), count));
 }
 
-bool NonFinite::has_found_any() const {
-  return std::ranges::any_of(tiles_, [](const Tile& own) { return !own.flags.empty(); });
+void NonFinite::find_full(const ForEachTile& for_each_tile) {
+  const auto counts =
+      add_up(product_.matrix(), !transposed_, for_each_tile,
+             [](int, std::int64_t, std::span<double> ones) { std::ranges::fill(ones, 1); });
+  const auto results = double(product_.result_side().layout->region().size());
+  full_.emplace();
+  for (int tile = 0; const SidePlan::Owner& owner : product_.fed_side().owners) {
+    for (std::int64_t block = 0; block < owner.blocks.count(); ++block) {
+      std::vector<double> entries(owner.sizes[block]);
+      counts->emit(tile, block, reinterpret_cast<char*>(entries.data()));
+      for (std::int64_t i = 0; i < std::ssize(entries); ++i)
+        if (entries[i] == results) full_->insert({tile, block, i});
+    }
+    ++tile;
+  }
+  counts->settle();
+}
+
+bool NonFinite::has_found_any(const ForEachTile& for_each_tile) {
+  if (!full_) find_full(for_each_tile);
+  for (std::int64_t tile = 0; tile < std::ssize(tiles_); ++tile)
+    for (const auto& [block, flags] : tiles_[tile].flags)
+      for (std::int64_t i = 0; i < std::ssize(flags); ++i)
+        if (flags[i] && !full_->contains({tile, block, i / lane_count_})) return true;
+  return false;
 }
 
 bool NonFinite::prepare(collectives::Team& team, const ForEachTile& for_each_tile) {
@@ -87,27 +134,13 @@ bool NonFinite::prepare(collectives::Team& team, const ForEachTile& for_each_til
 }
 
 std::unique_ptr<Product> NonFinite::count_met(int lane, const ForEachTile& for_each_tile) const {
-  auto met = std::make_unique<Product>(
-      product_.matrix(), transposed_,
-      Arithmetic{.along = add_elements<kernel::Direction::along>,
-                 .across = add_elements<kernel::Direction::across>,
-                 .vector_bytes = sizeof(double),
-                 .result_bytes = sizeof(double),
-                 .states = scatter::Combiner::sum(sizeof(double), sizeof(double))});
-  met->begin_feed();
-  for (int tile = 0; const SidePlan::Owner& owner : met->fed_side().owners) {
-    for (std::int64_t block = 0; block < owner.blocks.count(); ++block) {
-      std::vector<double> ones(owner.sizes[block]);
-      if (const auto found = tiles_[tile].flags.find(block); found != tiles_[tile].flags.end())
-        for (std::size_t i = 0; i < ones.size(); ++i)
-          ones[i] = found->second[i * lane_count_ + lane];
-      met->feed(tile, block, reinterpret_cast<const char*>(ones.data()));
-    }
-    ++tile;
-  }
-  met->multiply(for_each_tile, {});
-  met->begin_emit(for_each_tile);
-  return met;
+  return add_up(product_.matrix(), transposed_, for_each_tile,
+                [&](int tile, std::int64_t block, std::span<double> ones) {
+                  if (const auto found = tiles_[tile].flags.find(block);
+                      found != tiles_[tile].flags.end())
+                    for (std::size_t i = 0; i < ones.size(); ++i)
+                      ones[i] = found->second[i * lane_count_ + lane];
+                });
 }
 
 void NonFinite::spread(int tile, std::int64_t block, char* column) const {

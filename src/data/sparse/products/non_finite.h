@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/types/type.h"
@@ -21,8 +22,9 @@ class NonFinite {
   void forget();
   /// Looks at a block of it. Different tiles may do so at once.
   void inspect(int tile, std::int64_t block, const char* column);
-  /// On this worker.
-  bool has_found_any() const;
+  /// Whether this worker has found any that would meet such a zero. Collective: the first call
+  /// counts the entries that meet each element of the vector, by a transposed product.
+  bool has_found_any(const ForEachTile& for_each_tile);
 
   /// Finds which results must be NaN, and returns whether the vector has any cause. Collective.
   bool prepare(collectives::Team& team, const ForEachTile& for_each_tile);
@@ -43,6 +45,8 @@ class NonFinite {
   void inspect(Tile& own, std::int64_t block, std::span<const Real> reals) const;
   std::unique_ptr<Product> count_met(int lane, const ForEachTile& for_each_tile) const;
 
+  void find_full(const ForEachTile& for_each_tile);
+
   const Product& product_;
   bool transposed_;
   int lane_count_;
@@ -50,6 +54,8 @@ class NonFinite {
   std::size_t real_bytes_;
   std::vector<Tile> tiles_;
   std::vector<Lane> lanes_;
+  /// The tile, block and place of each element that meets no such zero.
+  std::optional<std::set<std::array<std::int64_t, 3>>> full_;
 };
 
 }  // namespace tessel::sparse
