@@ -22,4 +22,4 @@ At first its place was enough for that too, which [lost data](bugs/glob_passes_o
 Leaving it out for `exists` too would lose data in a program that adds today's input to `total.npy`, if there is one. So `exists` passes over a result only if the inputs are the same.
 A program that numbers its outputs by counting the old ones with `glob` needs a new `--job` for each run.
 
-**Not covered.** Without `--job`, or in a new directory, nothing says whose a file is.
+**Not covered.** Without `--job`, or in a new directory, nothing says whose a file is. `--interpret` uses no directory.

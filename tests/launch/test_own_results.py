@@ -130,6 +130,15 @@ def test_a_file_that_is_asked_for_by_name_counts_only_with_new_inputs(tessel, tm
     assert run(tessel).stdout == "11\n"
 
 
+@pytest.mark.parametrize("option", ["--tiles=4", "--set=gain=2"])
+def test_or_without_the_old_ones(tessel, tmp_path, option):
+    tessel.write(ADDING_UP.replace("input today: [0..1] f64", 'tunable gain = 1\nvar today: [0..1] f64\nfor p in glob("new/*") { read today from p; today *= gain }'))
+    fill(tmp_path / "new", a=[5])
+    run(tessel)
+    (tmp_path / "new/a.npy").unlink()
+    assert run(tessel, option).stdout == "5\n"
+
+
 @on_one_and_on_two
 def test_a_job_that_made_its_input_longer_stays_finished(tessel, tmp_path, machines):
     with netCDF4.Dataset(tmp_path / "first.nc", "w") as file:

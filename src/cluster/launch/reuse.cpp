@@ -136,7 +136,8 @@ void prepare_run_here(const Request& request) {
   const Ledger ledger(request.job_folder);
   const bool has_point = RestartPoints::is_one_in(*ledger.folder());
   OwnResults results(request, describe(request));
-  const job::Inputs listings = has_point ? job::Inputs() : results.hand_on([] { return true; });
+  const job::Inputs listings =
+      has_point ? job::Inputs() : results.hand_on([&] { return !missing_input(ledger); });
   if (const life::JobState facts = ledger.book().state(); facts.finish)
     ledger.reopen(facts.run, facts.turn + 1);
   else if (!has_point)
@@ -164,7 +165,7 @@ void begin_another_job(Request& request, const std::optional<Json>& earlier, boo
     if (!is_alike) return false;
     const files::Places places = places_after_move(request, *earlier);
     return places.input == request.job.input_directory && places.bindings == request.job.bindings &&
-           has_same_inputs(request);
+           !missing_input(ledger) && has_same_inputs(request);
   };
   const job::Inputs listings = results ? results->hand_on(is_repetition) : job::Inputs();
   if (is_same_build && !has_finished && !has_used_keys(ledger)) name_leftovers(request);
