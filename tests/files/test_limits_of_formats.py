@@ -3,7 +3,7 @@
 import h5py
 import numpy as np
 import pytest
-from machines import PACER, Pace
+from machines import PACER, Pace, machines  # noqa: F401
 from test_changed_files import build_library
 
 ON_NFS = """#include <sys/vfs.h>
@@ -81,3 +81,17 @@ def test_an_addition_on_a_file_server_leaves_no_copy(tessel, tmp_path):
         file["first"] = 1
     tessel("run", tessel.write('write 1 to "m.h5:a"'), "--interpret", env={"LD_PRELOAD": str(tmp_path / "nfs.so"), "ASAN_OPTIONS": "verify_asan_link_order=0"})
     assert not list(tmp_path.glob("m.replaced-*"))
+
+
+@pytest.mark.parametrize("inputs", ["view/data", pytest.param("pace", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="pieces_refuses_an_enumeration"))])
+def test_an_enumeration_that_only_the_submitter_has_is_written_whole_in_spite_of_pieces(machines, inputs):  # noqa: F811
+    for name in "ab":
+        machines.own_folder(name)
+    with h5py.File(machines.data / "m.h5", "w") as file:
+        file.create_dataset("a", (200000,), h5py.enum_dtype({"sand": 0, "salt": 1}, "i1"))
+    machines.write('var a: [0..200000] int = 1\nwrite a to "m.h5"')
+    machines.submit("--pieces", "--input", inputs)
+    machines.join("ab")
+    machines.finish()
+    with h5py.File(machines.data / "m.h5") as file:
+        assert file["a"][:].all()
