@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_or_without_the_old_ones` in `tests/launch/test_own_results.py`.
+
+The same loss came of a `glob` that is meant for the job's results. [Own results](../own-results.md#refuse-or-pass-over) has that rule, and `test_a_program_that_numbers_its_results_overwrites_none` is its test.

@@ -181,3 +181,14 @@ def test_real_data_in_place_of_a_stand_in_is_not_passed_over(tessel, tmp_path, m
     fill(tmp_path, usual=[2])
     run(tessel, *machines, status=None)
     assert np.load(tmp_path / "day1.npy")[0] == 20
+
+
+@pytest.mark.parametrize("names", ["aaa", "abc"])
+def test_a_program_that_numbers_its_results_overwrites_none(tessel, tmp_path, names):
+    source = 'read a from "new/a.npy"' if names == "aaa" else 'for p in glob("new/*") { read a from p }'
+    tessel.write(f'var a: [0..1] f64\n{source}\nlet count = size(glob("day*.npy"))\nwrite a to "day{{count}}.npy"')
+    for day, name in enumerate(names):
+        fill(tmp_path / "new", **{name: [day]})
+        run(tessel, status=75 if day == 2 else 0)
+        shutil.rmtree(tmp_path / "new")
+    assert [np.load(tmp_path / f"day{day}.npy")[0] for day in range(2)] == [0, 1]

@@ -109,8 +109,6 @@ std::string exact_pattern(const std::string& path) {
   return pattern;
 }
 
-bool has_wildcards(const std::string& pattern) { return !Start(pattern).is_all; }
-
 Names find_matches(const std::string& directory, const std::string& pattern) {
   if (pattern.empty()) return {};
   const fs::path base = directory.empty() ? "." : directory;

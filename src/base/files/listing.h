@@ -18,7 +18,6 @@ using Names = std::vector<std::string>;
 
 /// The pattern that only this path matches.
 std::string exact_pattern(const std::string& path);
-bool has_wildcards(const std::string& pattern);
 
 /// Files and folders. One that cannot be examined is an error, and never just left out.
 Names find_matches(const std::string& directory, const std::string& pattern);

@@ -46,11 +46,16 @@ std::vector<job::Output> versions_of(const Ledger& ledger, const job::Summary& w
 
 Run last_run(const Ledger& ledger, const Json& description) {
   const job::Summary written = written_so_far(ledger);
+  std::set<std::string> for_results;
+  for (const auto& [name, input] : ledger.inputs().read())
+    if (input.kind == job::Input::Kind::listing && input.chosen.empty())
+      for_results.insert(input.dataset);
   return {.terms = terms_of(description, node::relocation_in(*ledger.folder())),
           .replaced = ledger.finished_as() ? replaced_inputs(ledger, written) : job::Inputs(),
           .lengthened = lengthened_inputs(ledger),
           .made = matches_added(ledger, written),
-          .writes = versions_of(ledger, written)};
+          .writes = versions_of(ledger, written),
+          .for_results = std::move(for_results)};
 }
 
 bool is_empty(const Run& run) {
@@ -183,11 +188,12 @@ OwnResults::Matches OwnResults::own_matches() const {
   return own;
 }
 
-job::Inputs OwnResults::hand_on(const std::function<bool()>& has_same_inputs) {
-  const auto is_named = [](const auto& one) { return !files::has_wildcards(one.second.dataset); };
-  const bool is_repetition = std::ranges::any_of(runs_.back().made, is_named) && has_same_inputs();
+job::Inputs OwnResults::hand_on(const std::function<Inputs()>& compare_inputs) {
+  const Inputs inputs = runs_.back().made.empty() ? Inputs::other : compare_inputs();
   for (Run& run : runs_)
-    if (!is_repetition || &run != &runs_.back()) std::erase_if(run.made, is_named);
+    if (inputs != Inputs::same || &run != &runs_.back())
+      std::erase_if(run.made,
+                    [&](const auto& one) { return run.for_results.contains(one.second.dataset); });
 
   const fs::path directory = request_->job.input_directory;
   job::Inputs listings;
@@ -202,6 +208,12 @@ job::Inputs OwnResults::hand_on(const std::function<bool()>& has_same_inputs) {
     const job::Input listing = files::listing_of(directory, pattern, others);
     listings.emplace(listing.name(), listing);
   }
+  if (inputs == Inputs::moved_on && !passed_over_.empty())
+    throw Refusal(fmt::format(
+        "the job would find {}, which an earlier run made from other inputs. Move that away to "
+        "compute it again, or remove {} to take it as an input",
+        files::name_several({passed_over_.begin(), passed_over_.end()}),
+        request_->job_folder->path()));
 
   std::erase_if(runs_, is_empty);
   const OwnFolder& folder = *request_->job_folder;

@@ -24,10 +24,16 @@ class OwnResults {
   /// Likewise if it would find one that has been changed, and so may be its user's data.
   void require_unchanged_matches() const { std::ignore = own_matches(); }
 
-  /// Stores the record, and returns the lists of files that the run is to begin with. A program
-  /// that asks for a file by its name may mean to build on it, so `exists` passes over one only if
-  /// the job `has_same_inputs`.
-  job::Inputs hand_on(const std::function<bool()>& has_same_inputs);
+  /// How the inputs compare with those of the `earlier` job.
+  enum class Inputs {
+    same,
+    other,
+    moved_on,  // One that its results rest on is gone, or one that it names has changed.
+  };
+  /// Stores the record, and returns the lists of files that the run is to begin with. A pattern
+  /// that matched nothing else is meant for the results, and so finds them unless the inputs are
+  /// the same. Any other may be too if they have moved on, so this then throws a Refusal.
+  job::Inputs hand_on(const std::function<Inputs()>& compare_inputs);
 
   /// The paths that those lists leave out.
   const std::set<std::string>& passed_over() const { return passed_over_; }
@@ -39,7 +45,8 @@ class OwnResults {
     job::Inputs lengthened;           // As it left them.
     job::Inputs made;                 // For each pattern, the matches that only its writes added.
     std::vector<job::Output> writes;  // Those that its files may hold.
-    TESSEL_FIELDS(terms, replaced, lengthened, made, writes)
+    std::set<std::string> for_results;  // The patterns that had no other matches.
+    TESSEL_FIELDS(terms, replaced, lengthened, made, writes, for_results)
   };
 
  private:

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/files/fingerprint.h"
+#include "base/files/listing.h"
+#include "base/files/paths.h"
 #include "base/version.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/identity.h"
@@ -24,6 +26,27 @@ bool has_same_inputs(const Request& request) try {
   return true;
 } catch (const Refusal&) {
   return false;
+}
+
+OwnResults::Inputs compare_inputs(const Request& request, const Json& earlier) {
+  using enum OwnResults::Inputs;
+  const Ledger ledger(request.job_folder);
+  const files::Places places = places_after_move(request, earlier);
+  if (places.input != request.job.input_directory) return other;
+  const bool has_all = places.bindings == request.job.bindings && !missing_input(ledger);
+  if (has_all && has_same_inputs(request)) return same;
+  if (!ledger.finished_as()) return other;
+  job::Inputs named = ledger.inputs().read();
+  std::set<std::string> listed;
+  for (const auto& [key, input] : named)
+    if (input.kind == job::Input::Kind::listing)
+      for (const std::string& name : files::names_in(input))
+        listed.insert(files::entry_of(std::filesystem::path(input.path) / name));
+  std::erase_if(named, [&](const auto& one) {
+    return one.second.kind == job::Input::Kind::library ||
+           listed.contains(files::entry_of(one.second.path));
+  });
+  return has_all && changed_among(named, request).empty() ? other : moved_on;
 }
 
 /// A run from the start has the last values throughout, and so would put another result in place of
@@ -136,8 +159,9 @@ void prepare_run_here(const Request& request) {
   const Ledger ledger(request.job_folder);
   const bool has_point = RestartPoints::is_one_in(*ledger.folder());
   OwnResults results(request, describe(request));
-  const job::Inputs listings =
-      has_point ? job::Inputs() : results.hand_on([&] { return !missing_input(ledger); });
+  const job::Inputs listings = has_point ? job::Inputs() : results.hand_on([&] {
+    return missing_input(ledger) ? OwnResults::Inputs::other : OwnResults::Inputs::same;
+  });
   if (const life::JobState facts = ledger.book().state(); facts.finish)
     ledger.reopen(facts.run, facts.turn + 1);
   else if (!has_point)
@@ -161,13 +185,10 @@ void begin_another_job(Request& request, const std::optional<Json>& earlier, boo
   if (is_alike) keep_tunables(request, *earlier);
   if (earlier && is_same_build && !has_used_keys(ledger))
     node::note_places(*ledger.folder(), places_in(*earlier), places_after_move(request, *earlier));
-  const auto is_repetition = [&] {
-    if (!is_alike) return false;
-    const files::Places places = places_after_move(request, *earlier);
-    return places.input == request.job.input_directory && places.bindings == request.job.bindings &&
-           !missing_input(ledger) && has_same_inputs(request);
+  const auto compare = [&] {
+    return is_alike ? compare_inputs(request, *earlier) : OwnResults::Inputs::other;
   };
-  const job::Inputs listings = results ? results->hand_on(is_repetition) : job::Inputs();
+  const job::Inputs listings = results ? results->hand_on(compare) : job::Inputs();
   if (is_same_build && !has_finished && !has_used_keys(ledger)) name_leftovers(request);
   // Without job.json it may be what is left of a copy, and list the places of its original.
   if (!earlier) node::OutputPlaces(ledger.folder()).clear();
