@@ -81,6 +81,18 @@ def test_and_integers_with_their_old_mark_for_missing_values(run):
     assert run('each k in 0..1 { write k - 9 to "m.nc:v"\ninput v: [0..1] f64 from "m.nc"\nprint v[0] }').stdout == "nan\n"
 
 
+def test_also_outside_the_input_directory(machines):  # noqa: F811
+    for name in "ab":
+        machines.own_folder(name)
+    with netCDF4.Dataset(machines.data / "m.nc", "w") as file:
+        file.createDimension("x", 1)
+        file.createVariable("v", "i4", ["x"], fill_value=-9)
+    machines.write('each k in 0..1 { write k - 9 to "m.nc:v"\ninput v: [0..1] f64 from "m.nc"\nprint v[0] }')
+    machines.submit("--input", "pace")
+    machines.join("ab")
+    assert machines.finish().stdout == "nan\n"
+
+
 @pytest.mark.parametrize("have_copies", [False, True])
 def test_a_segy_output_keeps_the_headers_of_the_submitters_file(machines, have_copies):  # noqa: F811
     def make(interval):

@@ -90,18 +90,19 @@ class BorrowedFile final : public files::Loan {
 
 }  // namespace
 
-/// An old SEG-Y output is lent too, since a write over it keeps its headers.
+/// An old SEG-Y or HDF5 output is lent too, since a write over it keeps its headers or attributes.
 bool is_lent(const job::Job& job, const std::string& path) {
   const std::optional<files::Format> format = files::input_format_by_ending(path);
-  const bool is_segy = format == files::Format::segy;
+  const bool outlasts_a_write = format == files::Format::segy || format == files::Format::hdf5;
   for (const auto& [name, bound] : job.bindings)
-    if ((is_segy || !name.starts_with("output:")) && files::locate(bound).path == path) return true;
+    if ((outlasts_a_write || !name.starts_with("output:")) && files::locate(bound).path == path)
+      return true;
   const auto is_below = [&](const fs::path& folder) {
     const std::string start = folder / "";
     return path.starts_with(start) && path.find("/../", start.size() - 1) == path.npos;
   };
   return format && path.find('\0') == path.npos &&
-         (is_below(job.input_directory) || (is_segy && is_below(job.output_directory)));
+         (is_below(job.input_directory) || (outlasts_a_write && is_below(job.output_directory)));
 }
 
 /// Then what is missing here is missing there, even if the submitter is away.
