@@ -43,7 +43,7 @@ bool StatementLowering::holds_long_loop(const tree::Stmt& scalar_code) {
 }
 
 void StatementLowering::lower_scalar_loop(const tree::Stmt& stmt, const tree::Loop& source) {
-  constexpr std::int64_t kFewTrips = 1000, kManyTrips = 1'000'000;
+  constexpr std::int64_t kFewTrips = 1000;
   const Expr range = source.counter ? range_of(stmt, source) : Expr();
   const std::optional<kernel::Range> known = known_trips(source);
   const bool runs_once = builder_.loop_depth == 0;
@@ -51,7 +51,24 @@ void StatementLowering::lower_scalar_loop(const tree::Stmt& stmt, const tree::Lo
   if ((runs_once && known && known->count <= kFewTrips) ||
       effects_of_scalar_code(stmt).calls_extern)
     return lower_trips(stmt, source, range);
+  const auto may_be_long = [&](const tree::Stmt& inner) { return holds_long_loop(inner); };
+  if (!runs_once || !source.counter || std::ranges::none_of(source.body, may_be_long))
+    return lower_strips(stmt, source, range);
 
+  // The same holds of a nest, once its range is known. So many long trips would take months.
+  constexpr std::int64_t kMostLongTrips = 100'000;
+  const Expr count = builtin(Builtin::range_count, Type::integer(), {range});
+  const VariableId are_many =
+      builder_.hold(apply(Op::less, Type::boolean(), {integer(kMostLongTrips), count}));
+  builder_.emit(If{are_many, builder_.collect([&] { lower_strips(stmt, source, range); }),
+                   builder_.collect([&] { lower_trips(stmt, source, range); })});
+}
+
+void StatementLowering::lower_strips(const tree::Stmt& stmt, const tree::Loop& source,
+                                     const Expr& range) {
+  constexpr std::int64_t kManyTrips = 1'000'000;
+  const std::optional<kernel::Range> known = known_trips(source);
+  const bool runs_once = builder_.loop_depth == 0;
   const auto variable = [&](const Expr& start) {
     const VariableId id = builder_.new_local("", start.type);
     builder_.declare(id, start, /*constant=*/false);

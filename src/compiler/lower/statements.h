@@ -97,6 +97,7 @@ class StatementLowering {
   /// One that calls an extern function, or whose trips are not evidently few.
   bool holds_long_loop(const tree::Stmt& scalar_code);
   void lower_scalar_loop(const tree::Stmt& stmt, const tree::Loop& source);
+  void lower_strips(const tree::Stmt& stmt, const tree::Loop& source, const Expr& range);
 
   // scopes.cpp
   void note_variable(VariableId source, VariableId variable);
