@@ -31,6 +31,7 @@ Only the last of these was built. The others were dropped on reading the code, s
 - 204 random programs with members (long, in teams, nested, very many, and in rounds) each lost a worker or a machine, on 2 to 4 processes. An `extern` noted every trip. A member repeated at most 50 trips,
   and at most 48 members finished twice, besides one for each process. Files, lines and the count of iterations were those of an undisturbed run.
 - With the stricter bound, the promise check ran `aimed.py members` and `teams` on 100 seeds each: 946 faults and 790 recoveries. By the programs' own trace, a member lost at most 50 trips, and an epoch at most 50 finished members.
+- Once interim saves published files, it ran them on 183 and 152 fresh seeds, from 1,230,000 on. 330 runs had faults: 1,631 in all, with 1,438 recoveries. Both bounds held again, and there was no finding.
 - 8,000 simulated schedules with interim saves broke no promise.
 
 ## Cost

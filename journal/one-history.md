@@ -51,7 +51,7 @@ Now only a lower count is a backup, and the output directory gets its count when
 ## A limit that comes too late
 
 Finding the iteration at which a loop was left would need the compiler, the snapshot and the summary to carry it, and a checkpoint at or before it. We chose a static test, `limits_of_loops`, and a run from the start.
-It is wrong on the slow side: a later loop that never ran costs a run from the start too.
+It is wrong on the slow side: a later loop that never ran costs a run from the start too. It [now follows values and not spellings](bugs/raised_inner_limit_read_into_a_let_adds_no_trips.md).
 
 Two guesses were wrong, and a check of the fix showed both. Placing the change where the previous one fell missed a loop that was over by then. Making the whole change at the start moved its other values too.
 A third gave new first values only to the late tunables, and [left another limit at an iteration that no longer came](bugs/lowered_first_limit_prints_a_result_of_old_values.md). Now all limits hold from the start, and every other change keeps its place.

@@ -1,11 +1,13 @@
-# Open: a save by the clock publishes no files
+# A save by the clock published no files
 
-**Showed.** A file that a long trip had written stayed hidden through four `saved` events and a stop. It is not lost, and appears at the first save after that trip's end. The stop did not say that anything was saved; it now does.
+**Found by.** A search of 16550526.
 
-**Cause.** A write is placed by its iteration alone, since [an interim save](../interim-saves.md) depends on timing. So the publisher cannot tell the writes before such a save from those after it.
+**Showed.** A file that a long trip had written stayed hidden through four `saved` events and a stop. It appeared at the first save after that trip's end.
 
-**Not fixed, and not tried,** for lack of time. The news of a save could carry the number of writes that it holds.
+**Cause.** A write is placed by its iteration alone, since [an interim save](../interim-saves.md) depends on timing. So the publisher could not tell the writes before such a save from those after it.
 
-**Test.** The last in `tests/faults/test_saves_in_every_loop.py`, expected to fail.
+**Fix.** Rank 0 tells the coordinator how many writes an interim snapshot holds, and that tells its clients once the point is saved. If the news is lost, the files wait for the next save.
 
-**Found by** a search of 16550526.
+**Cost.** One more small message for each interim save in an iteration that has written. Nothing that is stored has changed.
+
+**Test.** The last two in `tests/faults/test_saves_in_every_loop.py`.

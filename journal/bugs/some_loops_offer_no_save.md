@@ -9,7 +9,7 @@
 | It touches no array, and so was one kernel | With an `extern`, each trip is a step. Otherwise it is cut into strips of 1,024 trips (`lower/scalar_loops.cpp`) |
 | Its work is underrated | Its offer is taken by the clock when a save is overdue, [unless much is live](long_shot_now_needs_scratch_for_its_history.md) |
 | The library's, with a reduction under way around it | Nothing is scheduled past one that runs the user's code, such as a line search. We first tried that for all of them: it split the rounds of two test programs around a median's few passes |
-| It comes before its trip's last use of a tunable | None; see below |
+| Its trip uses a tunable | The clock saves it in the job's first trip, or once the trip has been split. Otherwise none; see below |
 | Each index makes its own trips | None. That is one statement, and cannot call an `extern` as a private loop |
 
 **Tunables: a fix that we undid.** Such a loop has no offer because a job that failed later in the trip could not be mended: the change would wait for an end that never comes.
@@ -20,7 +20,7 @@ We had foreseen the first and thought it the lesser harm, but missed the other t
 **Cost.** An inner loop has one more round for every 20 ms or 256 trips. A loop of one multiplication and one remainder takes a tenth longer; our first strips, which counted in the frame, took twice as long. Of 599 programs, 2 have another plan.
 
 **Open.**
-- A loop is not saved before its trip's last use of a tunable. Reading the tunable into a `let` at the trip's start avoids that, [but has a bug of its own](lower_dt_read_into_a_let_cannot_mend_its_trip.md).
+- The clock does not save a later trip that uses a tunable. It now could, since [a change then mends a failure from the start](lower_dt_read_into_a_let_cannot_mend_its_trip.md). But a lower `dt` would cost all the days before that trip, to spare a recovery part of one trip. So it does only where there is no earlier save to lose.
 - In a program with tunables, a loop that ends no iteration is not saved after the last iteration. That save would replace the checkpoint from which a raised limit goes on. Only loops without arrays are affected, since the others count.
 - Inside another loop, a loop without arrays or externs loses its offer to a reduction that is under way, unless its range is written in numbers. It is nearly always short, and a round in every iteration would cost more.
 

@@ -16,6 +16,8 @@ LOOPS = {
     "no array": f"var n = 0\nfor k in 0..900 {{ n += 1 + {TRIP} }}\nprint n",
     "a while in a branch": f"param go = 1\nvar k = 0\niterate pass in 0..1 {{ if go > 0 {{ while k < 900 {{ k += 1 + {TRIP} }} }} }}\nprint k",
     "under a reduction": f"var u: [0..9] int = 0\nvar n = 0\nlet s = sum(u)\nfor k in 0..900 {{ n += 1 + {TRIP} }}\nprint n + s",
+    "with a tunable": f"tunable step = 1\nvar n = 0\niterate pass in 0..1 {{ for k in 0..900 {{ n += step + {TRIP} }} }}\nprint n",
+    "under a tunable limit": f"tunable passes = 2\nvar n = 0\niterate pass in 0..passes {{ for k in 0..900 * pass {{ n += 1 + {TRIP} }} }}\nprint n",
     "in a team": f"tunable step = 1\nvar n = 0\neach s in 0..1 on 2 tiles {{ for k in 0..900 {{ n += step + {TRIP} }} }}\nprint n",
 }
 
@@ -39,7 +41,9 @@ def test_a_failure_keeps_the_first_trips(tessel, name):
     "var k = 0\nwhile k < n { k += 1; h = (31 * h + k) % 1000003 }",
     "for pass in 0..2 { for k in 0..n { h = (31 * h + k) % 1000003 } }",
     "iterate pass in 0..1 { for j in 0..n div 1000 { for k in j..2 * j + 1000 { h = (31 * h + k) % 1000003 } } }",
-], ids=["for", "while", "few outer trips", "nested"])
+    "for chain in 0..n div 100000 { let own = chain + 31; for k in 0..n { h = (own * h + k) % 1000003 } }",
+    "for chain in 0..n { let own = chain + 31; for k in 0..n div 100000 { h = (own * h + k) % 1000003 } }",
+], ids=["for", "while", "few outer trips", "nested", "few outer trips by a param", "many by a param"])
 def test_a_loop_of_scalars_resumes_from_inside(tessel, loop):
     program = tessel.write(f"param n = 200000\nvar h = 1\n{loop}\nprint h\noutput h")
     expected = tessel("run", program, "--interpret").stdout
@@ -100,7 +104,7 @@ def test_an_inner_loop_of_a_job_with_tunables_is_saved(tessel, loops):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/inner_scalar_loop_is_never_saved.md")
 @pytest.mark.parametrize("loops", [
-    "for chain in 0..chains { for k in 0..200000 { h = (31 * h + k) % 1009 } }",
+    "iterate pass in 0..1 { for chain in 0..chains { for k in 0..20 * work { h = (31 * h + k) % 1009 } } }",
     "var u: [0..2000] int\niterate pass in 0..1 { for t in 1..2000 { u[t] = dear(u[t - 1]) } }\nh = sum(u)",
 ], ids=["a nest of scalars", "a private loop"])
 def test_a_loop_inside_one_kernel_is_saved(tessel, loops):
@@ -109,7 +113,6 @@ def test_a_loop_inside_one_kernel_is_saved(tessel, loops):
     assert any(event["iteration"] > 1 for event in events_in(tessel.directory / "events", "saved"))
 
 
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="journal/bugs/interim_saves_publish_no_files.md")
 def test_a_save_inside_a_trip_publishes_what_the_trip_has_written(tessel):
     tessel.write("", "hold")
     program = write(tessel, f'var u: [0..1] int\niterate pass in 0..1 {{ write u to "first.npy"; for k in 0..900 {{ u += 1; assert {TRIP} == 0 }} }}\nprint sum(u)')
@@ -118,3 +121,17 @@ def test_a_save_inside_a_trip_publishes_what_the_trip_has_written(tessel):
     tessel("stop", "job")
     job.wait(status=75)
     assert (tessel.directory / "first.npy").stat().st_size > 0
+
+
+def test_but_not_what_it_writes_after_that_save(tessel):
+    tessel.write("", "hold")
+    program = write(tessel, 'var u: [0..1] int\niterate pass in 0..1 { for k in 0..900 { write u + k to "{k}.npy"; assert ' + TRIP + ' == 0 } }')
+    command = ["run", program, "-n", 2, "--save-period", 1, *SAVED]
+    job = tessel.start(*command)
+    wait_until((tessel.directory / "3.npy").exists, "a file of the running trip")
+    tessel("stop", "job")
+    job.wait(status=75)
+    published = len(list(tessel.directory.glob("*.npy")))
+    job = tessel.start(*command)
+    wait_until((tessel.directory / f"{published + 3}.npy").exists, "later files")
+    assert [visits(tessel)[1000 + k] for k in range(published)] == [2] * published  # None of those trips was lost.

@@ -55,6 +55,7 @@ void Publisher::hear(std::vector<job::Output> writes) {
     highest_heard_ = std::max(highest_heard_, write.number);
     latest_iteration_ = std::max(latest_iteration_, write.iteration);
     if (has_gap) whole_after_ = std::max(whole_after_, write.iteration);
+    if (has_gap) whole_from_ = std::max(whole_from_, write.number);
     bring_forward_those_before(write);
     unsaved_.emplace(write.iteration, std::move(write));
   }
@@ -279,6 +280,7 @@ void Publisher::publish(std::int64_t saved, Merging merging) {
     // Until it has heard of the saved writes, it cannot tell which leftovers they replace.
     if (highest_heard_ > 0) take_back_before(saved == kAll ? latest_iteration_ : saved);
   }
+  if (saved == held_.point.iteration && held_.count >= whole_from_) admit_held();
   work(merging);
   if (!is_news) return;
   for (const job::Output& write : std::exchange(superseded_, {}))
@@ -310,6 +312,13 @@ void Publisher::keep_unsaved() {
 void Publisher::admit_before(std::int64_t iteration) {
   for (; !unsaved_.empty() && unsaved_.begin()->first < iteration; unsaved_.erase(unsaved_.begin()))
     admit(unsaved_.begin()->second);
+}
+
+void Publisher::admit_held() {
+  const auto end = unsaved_.upper_bound(held_.point.iteration);
+  for (auto next = unsaved_.begin(); next != end && next->second.number <= held_.count;
+       next = unsaved_.erase(next))
+    admit(next->second);
 }
 
 void Publisher::admit(const job::Output& write) {

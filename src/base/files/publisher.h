@@ -26,6 +26,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/job/held_writes.h"
 #include "base/job/job.h"
 
 namespace tessel::files {
@@ -190,6 +191,8 @@ class Publisher {
 
   /// Writes may be repeated, or left out if a later one of their series comes with them.
   void hear(std::vector<job::Output> writes);
+  /// Of an interim save. `publish` takes those too, if it is given that point's iteration.
+  void note_held(const job::HeldWrites& held) { held_ = held; }
 
   // After an error, any of these may be called again.
 
@@ -275,6 +278,7 @@ class Publisher {
   void resolve_doubt();
   void believe(const Entry& entry);
   void admit_before(std::int64_t iteration);
+  void admit_held();
   void admit(const job::Output& write);
   bool is_wanted(const File& file, const job::Output& write);
   void enqueue(File& file, const job::Output& write);
@@ -315,6 +319,8 @@ class Publisher {
   std::multimap<std::int64_t, job::Output> unsaved_;  // By iteration, and then as they were heard.
   std::int64_t highest_heard_ = 0, latest_iteration_ = 0, saved_ = 0;
   std::int64_t whole_after_ = -1;  // Up to this iteration, some writes may not have been heard of.
+  std::int64_t whole_from_ = 0;    // The same, by their numbers.
+  job::HeldWrites held_;
   std::map<std::string, File> files_;
   std::set<std::pair<std::int64_t, std::string>> queue_;  // By the number of a file's last write.
   std::map<std::string, Clock::time_point> put_off_;      // Since when.

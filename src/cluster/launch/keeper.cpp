@@ -178,7 +178,8 @@ class Keeper {
             .on_inputs = std::bind_front(&HeardInputs::hear, &inputs_),
             .on_outputs = std::bind_front(&Publishing::hear, &publishing_),
             .on_change = std::bind_front(&Keeper::on_change, this),
-            .on_recalled = std::bind_front(&Keeper::on_recalled, this)};
+            .on_recalled = std::bind_front(&Keeper::on_recalled, this),
+            .on_held = std::bind_front(&Publishing::note_held, &publishing_)};
   }
 
   void pass_on_changes() try {

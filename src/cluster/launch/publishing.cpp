@@ -278,8 +278,17 @@ void Publishing::note_saved(std::int64_t iteration) {
   start_task();
 }
 
+void Publishing::note_held(const job::HeldWrites& held) {
+  {
+    const std::scoped_lock lock(mutex_);
+    held_ = held;
+  }
+  start_task();
+}
+
 void Publishing::take_in() {
   std::unique_lock lock(mutex_);
+  publisher_.note_held(held_);
   std::vector<job::Output> writes = std::exchange(inbox_, {});
   lock.unlock();
   publisher_.hear(std::move(writes));

@@ -61,6 +61,7 @@ class Publishing {
   void hear(const std::vector<job::Output>& writes);
   /// Also now and then without news, since that is when trouble and merges are looked at again.
   void note_saved(std::int64_t iteration);
+  void note_held(const job::HeldWrites& held);
 
   /// For before it hears of anything.
   files::Publisher& publisher() { return publisher_; }
@@ -94,7 +95,8 @@ class Publishing {
   std::string trouble_, mistake_;
   net::Clock::time_point retry_at_;
 
-  std::mutex mutex_;  // For these two.
+  std::mutex mutex_;  // For these three.
+  job::HeldWrites held_;
   std::vector<job::Output> inbox_;
   std::vector<std::string> notices_;
 

@@ -141,6 +141,7 @@ void Crew::hear(int index, WorkerMessage message) {
         std::ranges::move(wrote.writes, std::back_inserter(epoch_->lines.outputs));
         flush_lines();  // So that the news is ahead of the save that covers it.
       },
+      [&](says::Holding& holding) { member_->printed({.held = holding.writes}); },
       [&](says::Line& line) { take_line(std::move(line)); },
       [&](says::Applied& applied) {
         protocol::PrintedLines news{.changes = epoch_->job.changes};

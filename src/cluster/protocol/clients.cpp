@@ -20,7 +20,7 @@ void Clients::attach(const Peer& client, const Attach& attach) {
   forget_lines(attach.logged_lines);
   if (!changes_.empty()) messenger_.send(client, PrintedLines{.changes = changes_});
   if (!inputs_.empty() || !outputs_.empty())
-    messenger_.send(client, PrintedLines{.inputs = inputs_, .outputs = outputs()});
+    messenger_.send(client, PrintedLines{.inputs = inputs_, .outputs = outputs(), .held = held_});
   if (first_line_ > attach.logged_lines)
     messenger_.send(client, PrintedLines{first_line_});  // Shows the gap.
   send_lines(client, attach.logged_lines);
@@ -49,6 +49,22 @@ void Clients::tell(Event event) {
 void Clients::tell_saved(const Witness& saved) {
   saved_.include(saved);
   tell({Event::Kind::saved, saved.iteration});
+}
+
+void Clients::note_held(const job::HeldWrites& held) {
+  coming_held_ = held;
+  tell_held();
+}
+
+void Clients::note_released(job::Point point) {
+  released_ = point;
+  tell_held();
+}
+
+void Clients::tell_held() {
+  if (!coming_held_ || coming_held_->point != released_) return;
+  held_ = std::exchange(coming_held_, std::nullopt);
+  broadcast(PrintedLines{.held = held_});
 }
 
 void Clients::print(PrintedLines lines) {

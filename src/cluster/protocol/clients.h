@@ -30,6 +30,9 @@ class Clients {
   void tell_saved(const Witness& saved);
   /// As `tell_saved`, for what is no news to a client.
   void note(const Witness& saved) { saved_.include(saved); }
+  /// These two come in either order. Clients hear of the writes once both name one point.
+  void note_held(const job::HeldWrites& held);
+  void note_released(job::Point point);
   void print(PrintedLines lines);
   void broadcast(const Message& message);
   /// Only those of an epoch that has begun, since a client takes their places for final.
@@ -50,6 +53,7 @@ class Clients {
 
  private:
   std::vector<job::Output> outputs() const;
+  void tell_held();
   void forget_lines(std::int64_t logged);
   void send_lines(const Peer& client, std::int64_t first);
 
@@ -63,6 +67,8 @@ class Clients {
   std::int64_t first_line_ = 0, logged_ = 0;
   std::size_t bytes_ = 0;  // Of `lines_`.
   Witness saved_;
+  job::Point released_;
+  std::optional<job::HeldWrites> coming_held_, held_;
   job::Changes changes_;
 };
 

@@ -244,6 +244,7 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
     }
     if (leading() && lines->closing) leading()->closing_lines = lines->closing;
     if (leading() && lines->profile) leading()->profile = std::move(*lines->profile);
+    if (lines->held && leader() && leader()->has_seat(peer)) clients_.note_held(*lines->held);
     clients_.note_applied(lines->changes);
     return clients_.print(std::move(*lines));
   }

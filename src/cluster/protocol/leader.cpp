@@ -133,6 +133,7 @@ void Leader::release(const Report& recorded) {
                        is_due || last_commit_ ? saved_->interim : 0});
   if (is_due && saved_->iteration == gate_.saved && saved_->interim > gate_.saved_interim)
     clients_.tell({.kind = Event::Kind::saved, .iteration = saved_->iteration, .is_interim = true});
+  clients_.note_released(*saved_);
   if (is_due || saved_->iteration > gate_.saved) since_announcement_ = 0;
   if (is_archiving_) note_archived(recorded.archive_error);
   stopped_ = last_commit_;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/job/held_writes.h"
 #include "cluster/protocol/memory.h"
 #include "cluster/protocol/pacing.h"
 #include "cluster/protocol/reports.h"
@@ -297,7 +298,9 @@ struct PrintedLines {
   std::optional<job::ClosingLines> closing;  // To the coordinator, before the program's own error.
   std::optional<job::Summary> profile;       // To the coordinator, in case the job does not finish.
   job::Changes recalled;  // Those that the checkpoint holds, if the job's directory lacks any.
-  TESSEL_FIELDS(first, lines, inputs, outputs, inputs_told, changes, closing, profile, recalled)
+  std::optional<job::HeldWrites> held;  // A client is told once that point is saved.
+  TESSEL_FIELDS(first, lines, inputs, outputs, inputs_told, changes, closing, profile, recalled,
+                held)
 };
 /// The log lies on one disk, which may come back old. So the machines keep this much of its end.
 inline constexpr std::size_t kKeptLogBytes = 4 << 20;

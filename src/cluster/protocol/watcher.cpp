@@ -372,6 +372,7 @@ void Watcher::pass_on(PrintedLines lines) {
   if (!refusal_ && !lines.inputs.empty()) refusal_ = handlers_.on_inputs(lines.inputs);
   if (refusal_) return stop();
   if (!lines.outputs.empty()) handlers_.on_outputs(lines.outputs);
+  if (lines.held) diary_.once_synced([this, held = *lines.held] { handlers_.on_held(held); });
   for (const job::Output& write : lines.outputs)
     beyond_writes_ = std::max(beyond_writes_, write.iteration + 1);
   std::int64_t end = lines.first + std::ssize(lines.lines);

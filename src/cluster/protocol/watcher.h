@@ -40,6 +40,7 @@ class Watcher {
     /// The checkpoint holds these changes. Makes the job's list begin with them, syncs it and
     /// returns it. If it returns nothing, it is called again.
     std::function<std::optional<job::Changes>(const job::Changes&)> on_recalled;
+    std::function<void(const job::HeldWrites&)> on_held = [](const job::HeldWrites&) {};
   };
 
   /// What earlier clients have passed on. One may have died between syncing a save and telling it.

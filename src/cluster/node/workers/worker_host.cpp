@@ -99,6 +99,18 @@ job::Inputs WorkerHost::known_inputs() {
   return inputs;
 }
 
+void WorkerHost::wrote(const std::vector<job::Output>& writes) {
+  for (const job::Output& write : writes) {
+    writes_ = std::max(writes_, write.number);
+    beyond_writes_ = std::max(beyond_writes_, write.iteration + 1);
+  }
+  tell(says::Wrote{writes});
+}
+
+void WorkerHost::tell_held_writes(job::Point point) const {
+  if (point.interim > 0 && point.iteration < beyond_writes_) tell(says::Holding{{point, writes_}});
+}
+
 void WorkerHost::lacks(const std::string& path) {
   if (!may_go_back()) return;
   tell(says::Failed{protocol::Fault::Kind::unreadable,
@@ -117,6 +129,7 @@ void WorkerHost::running(std::int64_t iteration) {
   for (const says::Line& line : std::exchange(saved_lines_, {})) print(line.number, line.text);
   printed_by_snapshot_[staged_] = printed_by_iteration_ = printed_;
   expect_crash();
+  tell_held_writes(staged_);
   tell(says::Running{});
   if (order_.saves) wait_until([&] { return board_.gate().next_save > iteration; }, nullptr);
   meter_.begin_iteration(seconds());
@@ -162,6 +175,7 @@ void WorkerHost::stage(job::Point point, const std::function<job::Snapshot()>& s
                        seconds(board_.gate_posted()) - snapshot_s_);
   snapshot_s_ = seconds();
   job::Snapshot state = snapshot();
+  tell_held_writes(point);
   if (rank_ == 0) unlogged_lines_.add_to(state.images.front(), board_.logged_lines());
   staging_ = {point.iteration, point.iteration - state.passes.last_end, state.passes.last_length, 0,
               snapshot_s_};

@@ -30,7 +30,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   void read_inputs(const job::Inputs& inputs) override;
   job::Inputs known_inputs() override;
   bool lists_inputs() const override { return true; }
-  void wrote(const std::vector<job::Output>& writes) override { tell(says::Wrote{writes}); }
+  void wrote(const std::vector<job::Output>& writes) override;
   void drafts_in(const std::string& folder) override { tell(says::Drafting{folder}); }
   void lacks(const std::string& path) override;
   bool may_go_back() const override { return order_.accept_older; }
@@ -59,6 +59,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
 
  private:
   void expect_crash() const;
+  void tell_held_writes(job::Point point) const;
   using Clock = std::chrono::steady_clock;
 
   /// Sleeps until a post on the board makes `done` true. `progress` may be empty.
@@ -92,6 +93,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   /// All that this worker has printed: by now, by the last iteration's end, and by its last
   /// snapshots.
   job::LastTrip trip_;
+  std::int64_t writes_ = 0, beyond_writes_ = 0;  // The latter is an iteration.
   job::ClosingLines printed_, printed_by_iteration_;
   std::map<job::Point, job::ClosingLines> printed_by_snapshot_;  // The last two.
   volatile std::int64_t& last_line_;

@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "base/encoding.h"
+#include "base/job/held_writes.h"
 #include "cluster/net/frames.h"
 #include "cluster/protocol/messages.h"
 
@@ -74,6 +75,11 @@ struct Wrote {
   std::vector<job::Output> writes;
   TESSEL_FIELDS(writes)
 };
+/// From rank 0, ahead of an interim save, and on resuming from one.
+struct Holding {
+  job::HeldWrites writes;
+  TESSEL_FIELDS(writes)
+};
 struct Line {
   std::int64_t number = 0;
   std::string text;
@@ -114,8 +120,8 @@ struct Failed {
 
 using WorkerMessage =
     std::variant<says::Listening, says::Seeking, says::Running, says::Reached, says::Stored,
-                 says::Read, says::Drafting, says::Wrote, says::Line, says::Applied, says::Recalled,
-                 says::Closing, says::Profiled, says::Finished, says::Failed>;
+                 says::Read, says::Drafting, says::Wrote, says::Holding, says::Line, says::Applied,
+                 says::Recalled, says::Closing, says::Profiled, says::Finished, says::Failed>;
 
 /// The answer to `Wrote` in a run on one machine.
 struct Published {
