@@ -93,10 +93,7 @@ class Routine(Weather):
             if not world.wait(lambda: not any(host.tessel.processes() for host in everyone), KILL_WAIT):
                 world.find("notice", f"processes were left {KILL_WAIT} s after SIGTERM")
             release = self.faults.hold_down(*everyone)
-            has_ended = world.ended_unattended()
-            erases = not has_ended or random.random() < 0.5
-            if has_ended and erases:  # It has archived nothing, so with its disks gone a rerun must go back.
-                world.went_back = time.time()
+            erases = not world.ended_unattended() or world.program.status == 0  # A job that fails archives nothing.
             for machine in world.machines:
                 if random.random() < 0.8 and erases:
                     machine.disk.erase()

@@ -321,6 +321,22 @@ def test_one_that_is_outside_only_at_zeros_is_an_error_unless_they_are_skipped(t
             assert done.returncode == 1 and "outside" in done.stderr
 
 
+UNREPORTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stray_key_or_store_at_a_zero_goes_unreported.md")
+
+
+@pytest.mark.parametrize("statement", [
+    "[0..5] h = sum[i in R, j in R per j div 50](A)",
+    "[0..5] h = sum[i in R, j in R per label[j]](A)",
+    "[0..301, R] B = 2 * A",
+    pytest.param("[0..5] h = sum[i in R, j in R where i < j per j - i - 1](A)", marks=UNREPORTED),
+    pytest.param("[i in 0..301, j in R where j > 200] B = 2 * A", marks=UNREPORTED),
+])
+def test_it_is_an_error_in_every_storage(tessel, statement):
+    for storage in "", "sparse":
+        program = STRAYS.replace("STATEMENT", statement).replace("STORAGE", storage).replace("ENTRY", "")
+        assert "outside" in tessel("run", tessel.write(program), "-n", 2, status=1).stderr
+
+
 VAST = """
 region R = [0..1000000]
 var A, B: [R, R] f64
