@@ -23,6 +23,8 @@ constexpr char kJobs[] = ".jobs";
 constexpr char kDraft[] = "draft.";
 constexpr char kMissed[] = ".missed";
 constexpr char kSelf[] = "/proc/self/exe";
+/// That of 0.2.0, which kept no note of finished jobs that have left a checkpoint.
+constexpr char kBuildWithoutAllNotes[] = "54fb6f412330";
 constexpr auto kPatience = 20s;
 
 fs::path builds_path() {
@@ -147,7 +149,7 @@ void forget_if_abandoned(const OwnFolder& jobs, const std::string& job) {
 void remove_unneeded_builds(const OwnFolder& builds, const std::string& own_id) {
   for (const std::string& name : builds.names()) {
     const std::string id = fs::path(name).stem();
-    if (!name.ends_with(kJobs) || id == own_id) continue;
+    if (!name.ends_with(kJobs) || id == own_id || id == kBuildWithoutAllNotes) continue;
     const OwnFolder jobs = builds.make_folder(name);
     for (const std::string& job : jobs.names())
       if (!job.ends_with(kMissed)) forget_if_abandoned(jobs, job);
@@ -162,6 +164,18 @@ void remove_unneeded_builds(const OwnFolder& builds, const std::string& own_id) 
 
 bool is_kept(const OwnFolder& builds, const std::string& id) {
   return builds.has(id + "/bin/tessel");
+}
+
+/// Of this build. A cleaner of old files may have taken some of a bundle's.
+bool has_whole_copy(const OwnFolder& builds, const std::string& id) {
+  if (!is_kept(builds, id)) return false;
+  if (!kInstallation.is_bundle() || kInstallation.is_replaced()) return true;
+  const fs::path& libraries = kInstallation.libraries();
+  const fs::path copy = builds.path(id + "/lib/tessel");
+  const auto is_copied = [&](const fs::directory_entry& entry) {
+    return status_if_present(copy / entry.path().lexically_relative(libraries)).has_value();
+  };
+  return std::ranges::all_of(fs::recursive_directory_iterator(libraries), is_copied);
 }
 
 /// A backup may come to lie where the job once was, and must not be taken for its original.
@@ -186,11 +200,11 @@ void keep(const fs::path& path, const std::string& id, const std::string& job,
   jobs.remove(job + kMissed);
   forget_places_left(jobs, job);
   open_safe_folder(path);  // Or the copy would never be run.
-  if (is_kept(builds, id)) return;
+  if (has_whole_copy(builds, id)) return;
   // Thousands of nodes may share this folder, and one copy serves them all.
   const FileDescriptor lock = builds.open("lock", O_RDWR | O_CREAT);
   ::flock(lock.get(), LOCK_EX);
-  if (is_kept(builds, id)) return;
+  if (has_whole_copy(builds, id)) return;
   builds.remove(id);
   remove_unneeded_builds(builds, id);
   copy_build(builds, id);
@@ -242,8 +256,10 @@ BuildHold::BuildHold(std::string job, const std::string& directory) : job_(std::
   copied_ = copying->get_future();
   std::packaged_task<void()> task(
       [id = id_in(version()), job = job_, directory, copying = std::move(copying)]() mutable {
-        if (kept_command(version())) copying.reset();  // Nobody need wait for the note's sync.
         try {
+          // Nobody need wait for the note's sync.
+          if (kept_command(version()) && has_whole_copy(OwnFolder::make(builds_path()), id))
+            copying.reset();
           keep(builds_path(), id, job, directory);
         } catch (const std::runtime_error& error) {
           std::fprintf(stderr, "tessel: this build is not kept, so do not replace it: %s\n",

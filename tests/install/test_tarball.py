@@ -137,6 +137,19 @@ def test_a_job_outlives_an_upgrade_in_place(home, packages, machines):
             assert file["u"][:].tolist() == [7] * 10
 
 
+def test_a_kept_copy_that_lacks_a_file_is_made_again(home, packages):
+    with Tessel(home) as shell:
+        shell.environment = {"HOME": str(home / "own"), "PATH": "/usr/bin:/bin", "TESSEL_PIN": "0",
+                             "TESSEL_TEST_MARK": shell.environment["TESSEL_TEST_MARK"]}
+        home.chmod(0o1777)
+        prefix, _ = unpack_tarball(shell, packages)
+        command = [*AS_USER, prefix / "bin/tessel", "run", shell.write("print 1"), "--simulate-machines", 2, "--allow-memory-scratch"]
+        shell.start_other(*command).wait()
+        [kept] = home.glob("own/.local/share/tessel/builds/*/lib/tessel/tessel")
+        kept.unlink()
+        assert shell.start_other(*command).wait().stdout == "1\n" and kept.exists()
+
+
 def test_the_library_needs_no_glibc_after_2_28():
     symbols = subprocess.check_output(["objdump", "-T", ROOT / "build/lib/libtessel.so"], text=True)
     assert max(int(minor) for minor in re.findall(r"GLIBC_2\.(\d+)", symbols)) <= 28

@@ -75,12 +75,15 @@ def test_disks_that_were_copied_through_their_links_can_be_exported(tessel):
     assert np.allclose(np.load(tessel.directory / "now/c.npy")[90:], np.sin(np.arange(90, 4_000_000) ** 2))
 
 
-def test_a_backup_is_exported_as_it_was(held, tessel):
-    options = [*SIMULATED, "--archive", "job/archive"]
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_backup_is_exported_as_it_was(held, tessel, is_renamed):
+    options = [*SIMULATED, "--archive", "job/archive", *["--scratch", "scratch"] * is_renamed]
     saved = stop_at(held, held.submit(*options), 20)
     shutil.copytree(held.job, held.directory / "backup/job")
     assert stop_at(held, held.submit(*options), saved + 10) > saved
-    tessel("export", "backup/job", "u", "--output", "now")
+    if is_renamed:
+        held.job.rename(held.directory / "renamed")
+    assert tessel("export", "backup/job", "u", "--output", "now").stderr == ""
     assert np.load(held.directory / "now/u.npy").tolist() == [saved] * 100
 
 

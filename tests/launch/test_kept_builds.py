@@ -37,3 +37,10 @@ def test_a_missing_job_has_a_year_from_when_it_is_missed(tessel):
             shutil.rmtree(program.parents[1])
         run_briefly(tessel, f"job{is_kept}")
         assert other.exists() == is_kept
+
+
+def test_the_build_of_0_2_0_stays_for_its_finished_jobs(tessel):
+    for name in "54fb6f412330", "54fb6f412330.jobs", "0123", "0123.jobs":
+        (tessel.directory / "builds" / name).mkdir(0o700, parents=True)
+    run_briefly(tessel, "job")
+    assert (tessel.directory / "builds/54fb6f412330").exists() and not (tessel.directory / "builds/0123").exists()

@@ -131,14 +131,13 @@ compiler::Exporter outline_of(const launch::Ledger& ledger, const Json& job) {
   return {.executable = {plan::encode(outline->plan)}, .epilogues = std::move(outline->epilogues)};
 }
 
+/// A backup's machines and old places have the original's later saves.
 launch::CopySearch search_for(const ExportOptions& options, const launch::Ledger& ledger,
-                              const Json& job) {
+                              const Json& job, bool is_backup) {
   launch::CopySearch search{.tiles = job.at("tiles"),
                             .scratch = {fs::path(options.directory) / "scratch"},
                             .accepts_older = options.accept_older};
   if (options.is_for_report) search.most_bytes = 1'000'000'000;
-  // A backup's machines and old places have the original's later saves.
-  const bool is_backup = node::is_copy_of(*ledger.folder(), job.value("job", ""));
   search.asks_nodes = !is_backup;
   if (!is_backup) search.scratch.push_back(default_scratch_path());
   const auto add = [&](std::vector<fs::path>& places, const std::string& path) {
@@ -155,6 +154,24 @@ launch::CopySearch search_for(const ExportOptions& options, const launch::Ledger
   if (!options.archive.empty()) search.archives.emplace_back(full_path(options.archive));
   add(search.archives, job.value("archive", ""));
   return search;
+}
+
+launch::SavedCopies last_save_of(const ExportOptions& options, const launch::Ledger& ledger,
+                                 const Json& job) {
+  const std::string last_place = job.value("job", "");
+  const bool is_backup = node::is_copy_of(*ledger.folder(), last_place);
+  // It may also be the backup of a job that has been moved, so what it has with it comes first.
+  if (std::error_code ignored; !is_backup && !last_place.empty() &&
+                               !fs::equivalent(ledger.directory(), last_place, ignored)) {
+    launch::CopySearch own = search_for(options, ledger, job, /*is_backup=*/true);
+    own.accepts_older = false;
+    try {
+      return launch::read_last_save(ledger, own);
+    } catch (const launch::Refusal&) {
+      // Its machines may have the rest.
+    }
+  }
+  return launch::read_last_save(ledger, search_for(options, ledger, job, is_backup));
 }
 
 }  // namespace
@@ -177,8 +194,8 @@ launch::Outcome export_variables(const ExportOptions& options) {
   }
 
   allow_many_descriptors();
-  const launch::CopySearch search = search_for(options, ledger, stored);
-  const launch::SavedCopies saved = launch::read_last_save(ledger, search);
+  const launch::SavedCopies saved = last_save_of(options, ledger, stored);
+  const int tiles = stored.at("tiles");
   const bool is_own = stored.at("version") == version();
   compiler::Exporter exporter = is_own
                                     ? compile_as_the_job_did(kept_program(ledger, stored), stored)
@@ -195,8 +212,8 @@ launch::Outcome export_variables(const ExportOptions& options) {
                                         .input_directory = job.at("input"),
                                         .output_directory = full_path(options.output),
                                         .bindings = job.at("bindings"),
-                                        .processes = std::min(processes, search.tiles),
-                                        .tiles = search.tiles,
+                                        .processes = std::min(processes, tiles),
+                                        .tiles = tiles,
                                         .terms = launch::fixed_terms_hash(stored)},
                                 .quiet = true};
   const auto work = [&](const job::Job& local, transport::Endpoint& endpoint, job::Host& host) {
