@@ -1,13 +1,13 @@
-# A late change fails other attached commands (open)
+# A late change failed other attached commands
 
 **Found by.** A check of the promises, in 1 of 300 runs.
 
-**Showed.** Three of four attached commands ended with 75 and "not all its lines are in" the log, when a fifth changed a tunable as the job finished. The submitter had just been frozen. The job's results and its log were right.
+**Showed.** Three of four attached commands ended with 75 and "not all its lines are in" the log, when a fifth changed a tunable as the job finished. The results were right.
 
-**Cause.** Probably the change took the closing lines back before those commands had read them.
+**Cause.** The next run cut and extended the very file that they had yet to read. Only a command that had itself been attached waited for them, and gave up after a minute.
 
-**Fix.** **Not fixed,** and nothing was tried.
+**Fix.** If there are viewers, the next run gets a copy of the file, and nobody waits. The event of the end says how many changes had been made, so a late reader does not go by a later run's facts.
 
-**Cost.** None yet.
+**Cost.** A second copy of the log, `printed.earlier`.
 
-**Test.** None: it was seen once.
+**Test.** The first two in `tests/launch/test_sleepers.py`.

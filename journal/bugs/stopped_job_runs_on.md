@@ -7,8 +7,7 @@
 **Fix.** A stop always goes through the protocol. If no machine confirms it, the message says that machines may still run, the end is marked, and they are shut out of the outputs. `tessel stop` does the same when there is no keeper.
 
 **Cost.** A stop that nobody answers takes about 20 s.
-A worker that was frozen during the stop, and wakes before its node, computes until the node ends it, or at most to its gate (36 iterations with the node held back a second). Nothing can tell it sooner, and it can neither save nor write.
-That is why a check which allows two such iterations fails now and then: on a crowded machine, one try in six gave four.
+A worker that woke before its node [computed on for a while](thawed_worker_outruns_its_stop.md), which we wrongly thought could not be helped.
 
 **Test.** In `tests/launch`, test_silence.py: `test_a_paused_job_is_told_to_stop`, `test_machines_that_missed_a_stop_can_do_no_harm`.
 

@@ -1,11 +1,9 @@
 """No command takes a finished job's results back, or passes old ones off for new."""
 
-import fcntl
 import os
 import shutil
 import signal
 import subprocess
-from contextlib import suppress
 from pathlib import Path
 
 import h5py
@@ -22,12 +20,6 @@ UPDATING = "input model: [0..?] f64\niterate k in 0..60 { model += 1 }\nprint ma
 
 def run(tessel, *options, **how):
     return tessel("run", "program.tsl", "-n", 2, "--job", "job", *options, **how)
-
-
-def has_open(pid, path):
-    with suppress(FileNotFoundError):
-        return any(link.readlink() == path for link in Path(f"/proc/{pid}/fd").iterdir())
-    return True  # It has just closed another.
 
 
 @on_one_and_on_two
@@ -256,12 +248,10 @@ def test_a_command_that_waited_for_anothers_late_change_prints_each_line_once(he
     held.run_to(30)
     first = held.submit(*SIMULATED, "--set", "limit=40")
     wait_until(lambda: "29" in first.stdout, "the change to be asked for")
-    with open(held.job / "lock") as lock:  # As one more viewer, for which the first must wait.
-        fcntl.lockf(lock, fcntl.LOCK_SH, 1, 0)
-        held.allow()
-        watcher.wait()
-        wait_until(lambda: not has_open(first.pid, held.job / "printed"), "it to see the end")
-        first.signal(signal.SIGSTOP)
+    wait_until(lambda: "attached" in first.stderr, "it to leave the door")
+    first.signal(signal.SIGSTOP)
+    held.allow()
+    watcher.wait()
     held.submit(*SIMULATED).wait()
     first.signal(signal.SIGCONT)
     assert first.wait().stdout == "".join(f"{k}\n" for k in range(40))

@@ -355,7 +355,8 @@ void Ledger::clear() const {
 }
 
 void Ledger::clear_log() const {
-  for (const char* name : {"state.json", kLogLength, kPrinted, kLog}) folder_->remove(name);
+  for (const char* name : {"state.json", kLogLength, kPrinted, kEarlierPrinted, kLog})
+    folder_->remove(name);
 }
 
 FileDescriptor Ledger::lock_door() const { return lock(*folder_, F_WRLCK, kDoorByte); }

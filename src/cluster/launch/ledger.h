@@ -89,9 +89,9 @@ bool is_named(const OwnFolder& folder, const char* name, const FileDescriptor& f
 class Ledger {
  public:
   static constexpr char kVariables[] = "job.variables";
-  static constexpr char kPrinted[] = "printed", kLog[] = "log", kLogLength[] = "log.length",
-                        kEvents[] = "events.jsonl", kPublished[] = "published",
-                        kEarlierVersions[] = "published.earlier";
+  static constexpr char kPrinted[] = "printed", kEarlierPrinted[] = "printed.earlier",
+                        kLog[] = "log", kLogLength[] = "log.length", kEvents[] = "events.jsonl",
+                        kPublished[] = "published", kEarlierVersions[] = "published.earlier";
 
   explicit Ledger(node::JobFolder folder)
       : folder_(std::move(folder)), book_(node::book_in(folder_)) {}

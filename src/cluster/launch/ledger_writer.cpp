@@ -277,6 +277,12 @@ std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
   }
   events.push_back(ended_event(outcome));
   events.back()["log_bytes"] = received_.bytes;
+  // A viewer may read this when a later run has begun, and the facts have changed.
+  if (const auto facts = frontier_ ? ledger_->book().state_if_readable() : std::nullopt;
+      facts && facts->lasting) {
+    events.back()["lasting_bytes"] = facts->lasting->bytes;
+    events.back()["changes_made"] = facts->changes_made();
+  }
   if (outcome.status != ExitStatus::done && !outcome.summary.steps.empty())
     events.back()["profile"] = nlohmann::json(outcome.summary);
   for (const Json& last : events) event(last);

@@ -1,5 +1,6 @@
 #include "cluster/launch/records.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "base/files/fingerprint.h"
@@ -38,6 +39,13 @@ void Records::set_first_values(const life::Values& values) {
 
 void Records::shorten_log(const life::Lasting& length) {
   const LogLength now = ledger_.log_length();
+  // A viewer that has yet to see the end keeps the old file. On NFS that needs a name.
+  if (const OwnFolder& folder = *ledger_.folder();
+      ledger_.has_viewers() && folder.has(Ledger::kPrinted)) {
+    const FileDescriptor old = folder.open(Ledger::kPrinted, O_RDONLY);
+    link_or_copy(old, folder.descriptor(), Ledger::kEarlierPrinted);
+    folder.replace(Ledger::kPrinted, old.read_to_end());
+  }
   if (now.lines <= length.lines || LogFile(ledger_.folder(), now).written_bytes() < now.bytes)
     return;
   const std::string log = ledger_.folder()->read(Ledger::kPrinted).value_or("");

@@ -178,9 +178,8 @@ class Visit {
     const std::optional<Outcome> outcome = viewer_->follow(keeper.get());
     if (!outcome) return std::nullopt;
     const bool is_done = outcome->status == ExitStatus::done && viewer_->is_same_job();
-    if (is_done && awaits_change_ && ledger_.book().state().lasting &&
-        life::has_unapplied_change(ledger_.book())) {
-      go_on_after_end();
+    if (const auto standing = viewer_->ended_before(awaited_changes_); standing && is_done) {
+      leave_after(*standing);
       return std::nullopt;
     }
     if (lacks_replaced_write(*outcome)) {
@@ -216,21 +215,13 @@ class Visit {
         life::ask_for(ledger_.book(), request_.job.parameters, request_.wishes());
     note_batch_values(request_);
     request_.has_tuned = true;
-    awaits_change_ = request_.saves() && life::has_unapplied_change(ledger_.book());
+    if (request_.saves()) awaited_changes_ = std::ssize(life::changes_in(ledger_.book()));
     if (!values.empty()) Display(request_).say("changing to " + life::describe_values(values));
-  }
-
-  /// The job has finished before a change could be made. Its closing lines will be taken back, so
-  /// other viewers must have read them.
-  void go_on_after_end() {
-    leave_after(std::min(viewer_->shown_bytes(),
-                         ledger_.book().state().lasting.value_or(life::Lasting{}).bytes));
   }
 
   void leave_after(std::int64_t shown_bytes) {
     shown_bytes_ = shown_bytes;
     viewer_.reset();
-    wait_for("another command for this job", ledger_, [&] { return !ledger_.has_viewers(); });
     has_attached_ = false;
   }
 
@@ -375,13 +366,13 @@ class Visit {
   Request& request_;
   Ledger ledger_;
   FileDescriptor door_, lock_;
-  std::optional<Viewer> viewer_;  // Once it has followed a keeper.
-  bool has_attached_ = false;     // To a job that was running when the command began.
-  bool was_resumed_ = false;      // Nodes of an earlier run may still be at work.
-  bool awaits_change_ = false;    // One was not made yet when the command began.
-  bool has_changed_end_ = false;  // It goes on from a finished job's checkpoint, with a change.
-  bool may_end_early_ = false;    // As in `life::Verdict`.
-  std::int64_t shown_bytes_ = 0;  // Of the log, by an earlier viewer.
+  std::optional<Viewer> viewer_;      // Once it has followed a keeper.
+  bool has_attached_ = false;         // To a job that was running when the command began.
+  bool was_resumed_ = false;          // Nodes of an earlier run may still be at work.
+  bool has_changed_end_ = false;      // It goes on from a finished job's checkpoint, with a change.
+  bool may_end_early_ = false;        // As in `life::Verdict`.
+  std::int64_t awaited_changes_ = 0;  // Its own, and all before that.
+  std::int64_t shown_bytes_ = 0;      // Of the log, by an earlier viewer.
 };
 
 Outcome run_in_directory(Request& request) {

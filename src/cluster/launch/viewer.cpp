@@ -137,6 +137,11 @@ void Viewer::read_log() {
   if (!life::has_unapplied_change(ledger_.book())) show_held_lines();
 }
 
+std::optional<std::int64_t> Viewer::ended_before(std::int64_t changes) const {
+  if (end_.value("changes_made", changes) >= changes) return std::nullopt;
+  return std::min<std::int64_t>(shown_bytes(), end_.at("lasting_bytes"));
+}
+
 void Viewer::show_held_lines() {
   if (held_) display_.print(*held_);
   held_.reset();
@@ -157,7 +162,10 @@ void Viewer::read_events(bool catching_up) {
     if (!event.contains("event")) continue;  // Torn by a power cut.
     const std::string name = event["event"];
     has_seen_start_ |= name == "started";
-    if (name == "ended") outcome_ = outcome_of(event);
+    if (name == "ended") {
+      end_ = event;
+      outcome_ = outcome_of(event);
+    }
     if (outcome_ && event.contains("profile"))
       nlohmann::json(event["profile"]).get_to(outcome_->summary);
     if (outcome_ && outcome_->status == ExitStatus::done && event["log_bytes"] != log_read_) {

@@ -31,6 +31,9 @@ class Viewer {
   void await_changes() { held_.emplace(); }
   void show_held_lines();
   std::int64_t shown_bytes() const { return log_read_ - (held_ ? std::ssize(*held_) : 0); }
+  /// If the job has ended with fewer changes made than that, and can take its end back: how much of
+  /// what has been shown will stand.
+  std::optional<std::int64_t> ended_before(std::int64_t changes) const;
 
  private:
   void look_for_full_disk();
@@ -50,6 +53,7 @@ class Viewer {
   std::optional<std::string> held_;
   int signals_seen_ = 0;
   std::optional<Outcome> outcome_;
+  Json end_ = Json::object();  // The event.
   static constexpr std::chrono::seconds kProbePeriod{2};
   std::chrono::steady_clock::time_point next_probe_ =
       std::chrono::steady_clock::now() + kProbePeriod;
