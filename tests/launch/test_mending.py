@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 
 import h5py
 import numpy as np
@@ -175,3 +176,81 @@ def test_an_input_that_made_a_library_abort_can_be_mended(tessel, tmp_path):
     tessel(*command, status=70)
     np.save(tmp_path / "day45", np.ones(9))
     tessel(*command)
+
+
+def retry(tessel, *options, status=0):
+    return tessel("run", "program.tsl", "-n", 2, "--job", "job", *SIMULATED, *options, status=status)
+
+
+def fail_on_the_third(tessel, program):
+    tessel.write(program)
+    for k, value in enumerate([1.0, 2.0, 99.0]):
+        np.save(tessel.directory / f"s{k}", [value])
+    retry(tessel, status=1)
+    np.save(tessel.directory / "s2", [3.0])
+
+
+def test_a_retry_does_not_find_the_failed_runs_folders(tessel, tmp_path):
+    fail_on_the_third(tessel, 'for k in 0..3 { if exists("shot{k}") { continue }\n'
+                      'input x: [0..1] f64 from "s{k}.npy"; write x to "shot{k}/image.npy"; assert max(x) < 9 }')
+    retry(tessel)
+    assert [np.load(tmp_path / f"shot{k}/image.npy")[0] for k in range(3)] == [1, 2, 3]
+
+
+def test_it_does_find_a_file_that_its_user_has_replaced(tessel, tmp_path):
+    fail_on_the_third(tessel, 'for k in 0..3 { input x: [0..1] f64 from "s{k}.npy"\n'
+                      'if not exists("w{k}.npy") { write x to "w{k}.npy" }\nassert max(x) < 9 }')
+    np.save(tmp_path / "w2", [7.0])
+    retry(tessel)
+    assert [np.load(tmp_path / f"w{k}.npy")[0] for k in range(3)] == [1, 2, 7]
+
+
+def test_the_results_of_inputs_that_were_cleared_away_stay(tessel, tmp_path):
+    fail_on_the_third(tessel, 'for p in glob("s*.npy") { input x: [0..1] f64 from p; assert max(x) < 9; write x to "out/{p}" }')
+    (tmp_path / "s0.npy").unlink()
+    assert f"no part of its results: {tmp_path}/out/s0.npy\n" in retry(tessel).stderr
+    assert [np.load(tmp_path / f"out/s{k}.npy")[0] for k in range(3)] == [1, 2, 3]
+
+
+def test_what_is_taken_back_for_good_is_kept(tessel, tmp_path):
+    tessel.write("s0\ns1\ns2\n", "list.txt")
+    fail_on_the_third(tessel, 'for s in lines("list.txt") { input x: [0..1] f64 from "{s}.npy"; assert max(x) < 9; write x to "out/{s}.npy" }')
+    tessel.write("s1\ns2\n", "list.txt")
+    assert "taken-back/" in retry(tessel).stderr
+    assert {path.name: np.load(path)[0] for path in tmp_path.glob("job/taken-back/*/*")} == {"s0.npy": 1}
+
+
+def test_a_changed_job_reads_the_users_file_that_the_failed_run_wrote_over(tessel):
+    fail_on_the_third(tessel, """tunable estimates = true
+        var x: [0..1] f64
+        for k in 0..3 { if estimates { write x to "s{k}.npy"; assert max(x) > 0 } else { read x from "s{k}.npy"; print max(x) } }""")
+    assert retry(tessel, "--set", "estimates=false").stdout == "1\n2\n3\n"
+
+
+def test_a_second_retry_keeps_what_the_first_has_saved(held):
+    held.write("""var u: [0..4] f64
+        iterate k in 0..60 {
+          u += 1 + held(k)
+          if k == 26 or k == 48 or k == 49 { input x: [0..4] f64 from "x{k}.npy"; write u + x to "all.h5:u{k}"; assert max(x) == 0 }
+        }""")
+    for k in 26, 48, 49:
+        np.save(held.directory / f"x{k}", [float(k > 26)] * 4)
+    run = held.submit(*SIMULATED)
+    step_until_saved(held, 1)
+    held.allow()
+    run.wait(1)
+    np.save(held.directory / "x48", np.zeros(4))
+    held.allow(30)
+    (held.directory / "trace").write_text("")
+    run = held.submit(*SIMULATED, "--save-period", 1)
+    for k in range(30, 48):
+        held.run_to(k)
+        if any(event["iteration"] > 26 for event in held.events("saved")):
+            break
+        time.sleep(0.5)  # Saves come by the clock.
+    held.allow()
+    run.wait(1)
+    np.save(held.directory / "x49", np.zeros(4))
+    held.submit(*SIMULATED).wait()
+    with h5py.File(held.out / "all.h5") as file:
+        assert {name: file[name][0] for name in file} == {"u26": 27, "u48": 49, "u49": 50}

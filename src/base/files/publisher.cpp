@@ -206,7 +206,8 @@ void Publisher::remove_counts() {
     remove_count(directory, counted_job_);
 }
 
-/// A count that has fallen is left so, for `finish` to find.
+/// A count that has fallen is left so, for `finish` to find. The log's rises all the same, since a
+/// newer backup may follow.
 Publisher::Counts Publisher::raise_counts(const std::string& path) const {
   Counts raised;
   if (counted_job_.empty()) return raised;
@@ -218,7 +219,7 @@ Publisher::Counts Publisher::raise_counts(const std::string& path) const {
   for (const std::string& directory : directories)
     next = std::max(next, destinations_.count_in(directory, counted_job_).value_or(0) + 1);
   for (const std::string& directory : directories)
-    if (!is_put_back(directory) && destinations_.set_count(directory, counted_job_, next))
+    if (is_put_back(directory) || destinations_.set_count(directory, counted_job_, next))
       raised[directory] = next;
   return raised;
 }
@@ -296,6 +297,13 @@ void Publisher::publish_unsaved() {
 std::vector<job::Output> Publisher::publish_saved(std::int64_t saved) {
   recover();
   admit_before(saved);
+  // All that the job will not take back must be in the files before the rest is.
+  for (const auto& [iteration, write] : unsaved_) {
+    if (has_published(write))
+      admit(write);
+    else if (!files_[write.file.path].pending.empty() && !is_behind_leftover(write))
+      take_back(write.file.path);
+  }
   work(Merging::now);
   holds_saved_writes_ = std::ranges::any_of(
       leftovers_, [&](const auto& one) { return !files_[one.first].pending.empty(); });
@@ -411,13 +419,16 @@ void Publisher::take_back(const std::string& path) {
   for (const auto& [first, series] : file.pending) {
     const job::Output& write = series.latest;
     const auto left = leftover.writes.find(write.dataset);
-    if (left == leftover.writes.end() || left->second.name != write.file.name ||
-        destinations_.has(write.file))
+    if (left == leftover.writes.end() || left->second.number != write.number ||
+        left->second.hash != write.hash || destinations_.has(write.file))
       continue;
     file.published[write.dataset] = Mark::of(write);
     stays = true;
   }
-  if (!stays && log_.take_back(path, leftover) && leftover.has_datasets())
+  std::map<std::string, Mark> unreplaced = leftover.writes;
+  for (const auto& [first, series] : file.pending) unreplaced.erase(series.latest.dataset);
+  if (!stays && log_.take_back(path, leftover, /*sets_aside=*/!unreplaced.empty()) &&
+      leftover.has_datasets())
     file.own_touches += file.stamp != 0 && !is_as_published(path);
   else if (leftover.has_datasets() && file.stamp == 0)
     ++file.touches;
@@ -550,6 +561,11 @@ bool Publisher::has_published(const job::Output& write) {
          (write.hash != 0 || last->second.name == write.file.name);
 }
 
+bool Publisher::is_news(const job::Output& write) {
+  return !has_published(write) && is_wanted(files_[write.file.path], write) &&
+         destinations_.has(write.file);
+}
+
 void Publisher::finish(const std::vector<job::Output>& writes) {
   recover();
   // What was heard may be of iterations that were lost. The list is of those that count.
@@ -569,6 +585,9 @@ void Publisher::finish(const std::vector<job::Output>& writes) {
     if (destinations_.has(write.file) && !(write.waits && destinations_.is_damaged(write))) {
       if (published.contains(write.dataset) && published[write.dataset].number > write.number)
         published.erase(write.dataset);
+    } else if (const auto left = leftovers_.find(write.file.path);
+               left != leftovers_.end() && !left->second.writes.contains(write.dataset)) {
+      lost.push_back(write);                  // Unless the file that is put back has it.
     } else if (destinations_.holds(write)) {  // The log is an old one.
       published[write.dataset] = Mark::of(write);
       leftovers_.erase(write.file.path);
@@ -582,8 +601,11 @@ void Publisher::finish(const std::vector<job::Output>& writes) {
   take_back_before(kAll);
   work(Merging::now);
   std::vector<std::string> names;
-  for (const job::Output& write : lost)
+  for (const job::Output& write : lost) {
+    if (destinations_.holds(write))
+      files_[write.file.path].published[write.dataset] = Mark::of(write);
     if (!has_published(write)) names.push_back(to_string(Location{write.file.path, write.dataset}));
+  }
   if (!names.empty())
     throw LostOutput(fmt::format("what it wrote to {} was lost before it could be put there",
                                  name_several(names)));

@@ -151,7 +151,9 @@ class PublishingLog {
   /// Some may have been replaced since, which the entries tell.
   virtual Leftovers leftovers() { return {}; }
   /// Puts the old file back, unless somebody has changed the one that is there. True if it has.
-  virtual bool take_back(const std::string& /*path*/, const Leftover& /*leftover*/) {
+  /// It `sets_aside` a leftover with values that no write replaces.
+  virtual bool take_back(const std::string& /*path*/, const Leftover& /*leftover*/,
+                         bool /*sets_aside*/) {
     return false;
   }
 
@@ -234,6 +236,8 @@ class Publisher {
 
   bool has_put_off(const std::string& path) const { return put_off_.contains(path); }
   bool has_published(const job::Output& write);
+  /// Whether publishing it would take its file beyond what the log has.
+  bool is_news(const job::Output& write);
   /// After `finish`: a sentence about the outputs that are gone or overwritten, or nothing.
   std::string word_of_departed(const std::vector<job::Output>& writes);
 

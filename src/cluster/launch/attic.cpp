@@ -1,6 +1,7 @@
 #include "cluster/launch/attic.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include "base/files/fingerprint.h"
@@ -10,7 +11,7 @@
 namespace tessel::launch {
 namespace {
 
-constexpr char kFolder[] = "outputs.saved", kRecord[] = "record";
+constexpr char kFolder[] = "outputs.saved", kRecord[] = "record", kAside[] = "taken-back";
 
 }  // namespace
 
@@ -26,24 +27,38 @@ void link_or_copy(const FileDescriptor& file, const FileDescriptor& folder,
                status.st_mode & ACCESSPERMS),
       folder.name() + "/" + name);
   if (!copy) throw_errno("cannot write " + copy.name());
-  copy_range(file, 0, copy, 0, status.st_size);
-  copy.sync();
+  try {
+    copy_range(file, 0, copy, 0, status.st_size);
+    copy.sync();
+  } catch (const WorldError&) {
+    ::unlinkat(folder.get(), name.c_str(), 0);  // Half a copy may have filled the disk.
+    throw;
+  }
 }
 
 std::string Attic::keep(const std::string& path) {
   if (const auto status = status_if_present(path); !status || !S_ISREG(status->st_mode)) return "";
   std::string name = unique_suffix();
-  try {
-    link_or_copy(FileDescriptor::open(path, O_RDONLY), folder_->make_folder(kFolder).descriptor(),
-                 name);
-  } catch (const WorldError&) {
-    drop(name);  // Half a copy may have filled the disk.
-    throw;
-  }
+  link_or_copy(FileDescriptor::open(path, O_RDONLY), folder_->make_folder(kFolder).descriptor(),
+               name);
   return name;
 }
 
 void Attic::drop(const std::string& name) { folder_->make_folder(kFolder).remove(name); }
+
+bool Attic::set_aside(const std::string& path) try {
+  const std::uint64_t hash = hash_at(path);
+  if (hash == 0) return true;
+  const OwnFolder all = folder_->make_folder(kAside);
+  const OwnFolder own = all.make_folder(fmt::format("{:016x}", hash));
+  const std::string name = files::file_name_of(path);
+  if (own.has(name) && files::hash_of(own.path(name)) == hash) return true;
+  link_or_copy(FileDescriptor::open(path, O_RDONLY), own.descriptor(), name);
+  for (const OwnFolder* folder : {&own, &all, &*folder_}) folder->sync();
+  return true;
+} catch (const WorldError&) {
+  return false;
+}
 
 void Attic::restore(const std::string& name, const std::string& path) {
   const std::string target = files::target_of(path), entry = files::file_name_of(target);

@@ -2,6 +2,8 @@
 //
 //   record   a sealed `SavedOutputs::Record`
 //   *        a second name, or else a copy, of each file that is kept
+//
+// What is set aside goes to `taken-back/HASH/NAME` in the job's directory.
 #pragma once
 
 #include "cluster/life/saved_outputs.h"
@@ -15,6 +17,7 @@ class Attic final : public life::Attic {
 
   std::string keep(const std::string& path) override;
   void drop(const std::string& name) override;
+  bool set_aside(const std::string& path) override;
   void restore(const std::string& name, const std::string& path) override;
   std::uint64_t hash_at(const std::string& path) override;
   std::uint64_t hash_of(const std::string& name) override;

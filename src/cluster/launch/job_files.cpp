@@ -192,12 +192,34 @@ void doubt_inputs(const Ledger& ledger) {
   if (const auto last = decode_sealed<LastInputs>(ledger.folder()->read(kLastInputs).value_or(""));
       last && last->first == lines)
     for (const std::string& name : last->second) firm.erase(name);
+  const std::set<std::string> leftovers = new_leftovers(ledger.folder());
+  std::optional<files::WrittenNames> own;
+  // A search stands unless the user has changed its answer. It must not find the job's new folders.
+  for (const auto& [name, input] : inputs) {
+    if (input.kind != job::Input::Kind::listing || firm.contains(name)) continue;
+    if (!own) {
+      own.emplace(input.path);
+      for (const std::string& path : leftovers) own->add(path, 1);
+    }
+    if (files::united(files::names_in(input), own->find(input.dataset)) ==
+        files::find_matches(input.path, input.dataset))
+      firm[name] = input;
+  }
   if (firm.size() == inputs.size()) return;
   inputs.merge(inputs_in(*ledger.folder(), kDoubtedInputs));
   ledger.folder()->replace(kDoubtedInputs, encode_sealed(inputs));
   ledger.inputs().clear();
   for (const auto& [name, input] : firm) ledger.inputs().add(input);
   ledger.inputs().sync();
+}
+
+bool has_fewer_matches(const Ledger& ledger) {
+  return std::ranges::any_of(inputs_in(*ledger.folder(), kDoubtedInputs), [](const auto& one) {
+    const job::Input& input = one.second;
+    return input.kind == job::Input::Kind::listing &&
+           !std::ranges::includes(files::find_matches(input.path, input.dataset),
+                                  files::names_in(input));
+  });
 }
 
 job::Inputs outdated_inputs(const Request& request) {

@@ -27,6 +27,8 @@ void note_lengthened_inputs(const Ledger& ledger, const std::vector<job::Output>
 /// For a job that has failed, whose user may mend a bad input. From now on the inputs that no line
 /// has followed count only if a checkpoint lists them.
 void doubt_inputs(const Ledger& ledger);
+/// Whether a search that is in doubt no longer finds all that it did.
+bool has_fewer_matches(const Ledger& ledger);
 /// Those in doubt that have changed.
 job::Inputs outdated_inputs(const Request& request);
 

@@ -113,7 +113,8 @@ std::vector<job::Output> published_writes(const node::JobFolder& folder) {
 std::set<std::string> new_leftovers(const node::JobFolder& folder) {
   std::set<std::string> entries;
   for (const auto& [path, leftover] : PublishedLog(folder).leftovers())
-    if (leftover.old_name.empty()) entries.insert(files::entry_of(path));
+    if (leftover.old_name.empty() && files::hash_of(path) == leftover.hash)
+      entries.insert(files::entry_of(path));
   return entries;
 }
 
@@ -222,13 +223,17 @@ files::Leftovers PublishedLog::leftovers() {
   return life::SavedOutputs::leftovers(attic, *this);
 }
 
-bool PublishedLog::take_back(const std::string& path, const files::Leftover& leftover) {
+bool PublishedLog::take_back(const std::string& path, const files::Leftover& leftover,
+                             bool sets_aside) {
   expect_own_turn();
   if (!status_if_present(directory_of(path))) return false;  // Its user has taken the folder away.
-  std::optional<files::Turn> turn;                           // Another job may be adding to it.
+  // Nothing could make the results of those inputs again, so they are only named.
+  if (!has_lost_inputs_) has_lost_inputs_ = has_fewer_matches(Ledger(folder_));
+  if (*has_lost_inputs_) return false;
+  std::optional<files::Turn> turn;  // Another job may be adding to it.
   if (leftover.has_datasets()) turn.emplace(files::target_of(path));
   Attic attic(folder_);
-  return life::SavedOutputs::take_back(attic, path, leftover);
+  return life::SavedOutputs::take_back(attic, path, leftover, sets_aside);
 }
 
 std::set<files::Version> PublishedLog::earlier_versions() {

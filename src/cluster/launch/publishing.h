@@ -32,7 +32,8 @@ class PublishedLog final : public files::PublishingLog {
   void keep_first(std::size_t count) override;
   std::string present_path(const std::string& path) const override { return moved_(path); }
   files::Leftovers leftovers() override;
-  bool take_back(const std::string& path, const files::Leftover& leftover) override;
+  bool take_back(const std::string& path, const files::Leftover& leftover,
+                 bool sets_aside) override;
   std::set<files::Version> earlier_versions() override;
   void set_earlier_versions(const std::set<files::Version>& versions) override;
 
@@ -44,6 +45,7 @@ class PublishedLog final : public files::PublishingLog {
   files::Relocation moved_;
   std::vector<std::int64_t> ends_{0};  // Of the file, by how many entries it has.
   bool is_name_synced_ = false;
+  std::optional<bool> has_lost_inputs_;
 };
 
 using Tell = std::function<void(const std::string&)>;

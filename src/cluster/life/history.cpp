@@ -69,7 +69,7 @@ class TakingUp {
     if (!paths.empty())
       records_.say(fmt::format(
           "the job goes on from before what it last wrote to {}, so that is taken back as the job "
-          "gets past it",
+          "gets past it. What it does not write again goes to taken-back/ in its directory",
           files::name_several(paths)));
     if (const Values asked = ask_for(book_, first_, command_.values); !asked.empty())
       records_.say("changing to " + describe_values(asked));

@@ -22,7 +22,7 @@ SavedOutputs::SavedOutputs(Attic& attic, files::Publisher& publisher, const Fron
     : attic_(&attic), publisher_(&publisher), save_{publisher.logged_entries(), frontier.place()} {}
 
 void SavedOutputs::keep(const job::Output& write) {
-  if (write.waits || publisher_->has_published(write)) return;
+  if (write.waits || !publisher_->is_news(write)) return;
   const std::string& path = write.file.path;
   if (!files_.contains(path)) {
     touches_[path] = publisher_->touches(path);
@@ -68,9 +68,9 @@ files::Leftovers SavedOutputs::leftovers(Attic& attic, const files::PublishingLo
   return moved;
 }
 
-bool SavedOutputs::take_back(Attic& attic, const std::string& path,
-                             const files::Leftover& leftover) {
-  if (!is_own(attic, path, leftover)) return false;
+bool SavedOutputs::take_back(Attic& attic, const std::string& path, const files::Leftover& leftover,
+                             bool sets_aside) {
+  if (!is_own(attic, path, leftover) || (sets_aside && !attic.set_aside(path))) return false;
   attic.restore(leftover.old_name, path);
   return true;
 }
@@ -112,7 +112,14 @@ std::vector<std::string> SavedOutputs::go_back(Attic& attic, files::Destinations
     for (auto& [path, file] : next.files) file.saved_stamp = as_saved.logged_stamp(path);
     if (frontier.place() != save->frontier) frontier.lower(save->frontier);
   }
-  if (paths.empty())
+  // With other values the program may read a file of its user's, where it wrote over that before.
+  std::erase_if(next.files, [&](const auto& one) {
+    const auto& [path, file] = one;
+    return has_change && file.saved_stamp == 0 && !file.old_name.empty() &&
+           attic.hash_of(file.old_name) != file.hash &&
+           log.take_back(path, file, /*sets_aside=*/true);
+  });
+  if (next.files.empty())
     attic.clear();
   else
     attic.write_record(encode_sealed(next));

@@ -18,6 +18,8 @@ class Attic {
   /// Returns its name, which is empty if there is no such file.
   virtual std::string keep(const std::string& path) = 0;
   virtual void drop(const std::string& name) = 0;
+  /// Keeps the file for good, if there is one. False if it cannot.
+  virtual bool set_aside(const std::string& path) = 0;
   /// In one step, and synced. With an empty name it removes the file.
   virtual void restore(const std::string& name, const std::string& path) = 0;
   /// These two are 0 if there is no such file.
@@ -56,14 +58,15 @@ class SavedOutputs {
   void drop() const;
 
   /// For a job that resumes: puts the publisher's log and the frontier back as they were recorded,
-  /// if they were, and returns the paths of the leftovers. It changes no output. A job that
+  /// if they were, and returns the paths of the leftovers. A job that
   /// `has_change` cannot go on adding to an HDF5 file that it cannot take back, and is refused.
   static std::vector<std::string> go_back(Attic& attic, files::Destinations& destinations,
                                           files::PublishingLog& log, Frontier& frontier,
                                           bool has_change);
   /// For `files::PublishingLog`.
   static files::Leftovers leftovers(Attic& attic, const files::PublishingLog& log);
-  static bool take_back(Attic& attic, const std::string& path, const files::Leftover& leftover);
+  static bool take_back(Attic& attic, const std::string& path, const files::Leftover& leftover,
+                        bool sets_aside);
 
   struct Record {
     files::Leftovers files;

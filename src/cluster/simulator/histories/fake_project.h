@@ -117,6 +117,7 @@ class FakeProject final : public life::Records,
 
   std::string keep(const std::string& path) override;
   void drop(const std::string& name) override { directory.attic.erase(name); }
+  bool set_aside(const std::string& /*path*/) override { return true; }
   void restore(const std::string& name, const std::string& path) override;
   std::uint64_t hash_at(const std::string& path) override;
   std::uint64_t hash_of(const std::string& name) override;
@@ -129,8 +130,9 @@ class FakeProject final : public life::Records,
   void append(const std::string& entry) override;
   void keep_first(std::size_t count) override;
   files::Leftovers leftovers() override { return life::SavedOutputs::leftovers(*this, *this); }
-  bool take_back(const std::string& path, const files::Leftover& leftover) override {
-    return life::SavedOutputs::take_back(*this, path, leftover);
+  bool take_back(const std::string& path, const files::Leftover& leftover,
+                 bool sets_aside) override {
+    return life::SavedOutputs::take_back(*this, path, leftover, sets_aside);
   }
   std::set<files::Version> earlier_versions() override { return directory.earlier_versions; }
   void set_earlier_versions(const std::set<files::Version>& versions) override;

@@ -158,11 +158,12 @@ FakeRun::End FakeRun::end(End how) {
     return how;
   }
   book_.add(run_, life::Ended{turn_}, Durability::synced);
+  // In half of the jobs a change stands for a mended input.
   if (saved_outputs_)
     saved_outputs_->record_end(how == End::failed ? std::optional(iteration) : std::nullopt);
   else if (how == End::failed)
     life::publish_after_failure(publisher_, saved_.iterations, project_, frontier_,
-                                /*has_tunables=*/true);
+                                /*has_tunables=*/project_.setting.model % 2 == 0);
   historian_.end_early(program_.writes(), how == End::failed);
   return how;
 }

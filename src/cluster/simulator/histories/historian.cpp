@@ -25,6 +25,7 @@ void Historian::publish(const std::string& path, const FakeFile& next) const {
 void Historian::start(std::int64_t iteration) {
   if (!project_.has_first_model()) throw BrokenRule("the job was applied to its own result");
   if (iteration < known.saved) throw BrokenRule("saved work was thrown away");
+  known.has_seen_end = false;
   const auto stands = [&](const auto& result) {
     const FakeFiles& files = project_.outputs.files;
     return files.contains(result.first) &&
@@ -67,7 +68,7 @@ void Historian::succeed(const job::Changes& changes) {
     }
   }
   known.results = expected;
-  known.is_finished = true;
+  known.is_finished = known.has_seen_end = true;
   removed.clear();
 }
 

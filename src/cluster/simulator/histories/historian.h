@@ -43,6 +43,7 @@ class Historian {
     std::optional<int> first_trips;    // If that limit was changed when the job had finished.
     FakeFiles results;                 // Of the last success, while no change has followed.
     bool is_finished = false;          // No worker has started since that.
+    bool has_seen_end = false;         // The same, whatever the user has done since.
     FakeFiles left_by_failure;         // Of the last run, while no change has followed.
   } known;
   std::set<std::string> removed;  // By the user, before the job had finished. It must name them.

@@ -209,7 +209,12 @@ class Story {
     note("REMOVES " + path);
     project_.outputs.files.erase(path);
     const life::JobState facts = project_.book.state();
-    if (!facts.finish || facts.outputs == life::JobState::Outputs::waiting)
+    // A power cut may yet undo the fact that all was published.
+    const bool is_in_doubt =
+        !historian_.known.has_seen_end &&
+        std::ranges::any_of(project_.shelf->files(),
+                            [](const FakeShelf::File& file) { return file.names.size() > 1; });
+    if (is_in_doubt || !facts.finish || facts.outputs == life::JobState::Outputs::waiting)
       historian_.removed.insert(path);
     historian_.forget_file(path);
     ever_removed_.insert(path);
