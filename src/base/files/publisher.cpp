@@ -419,9 +419,11 @@ void Publisher::take_back(const std::string& path) {
   for (const auto& [first, series] : file.pending) {
     const job::Output& write = series.latest;
     const auto left = leftover.writes.find(write.dataset);
-    if (left == leftover.writes.end() || left->second.number != write.number ||
-        left->second.hash != write.hash || destinations_.has(write.file))
-      continue;
+    if (left == leftover.writes.end() || destinations_.has(write.file)) continue;
+    const Mark& mark = left->second;
+    const bool is_repeated =
+        leftover.may_recur && mark.number == write.number && mark.hash == write.hash;
+    if (mark.name != write.file.name && !is_repeated) continue;
     file.published[write.dataset] = Mark::of(write);
     stays = true;
   }
@@ -566,6 +568,13 @@ bool Publisher::is_news(const job::Output& write) {
          destinations_.has(write.file);
 }
 
+/// The log may be an old one.
+bool Publisher::finds_in_place(const job::Output& write) {
+  if (!destinations_.holds(write)) return false;
+  files_[write.file.path].published[write.dataset] = Mark::of(write);
+  return true;
+}
+
 void Publisher::finish(const std::vector<job::Output>& writes) {
   recover();
   // What was heard may be of iterations that were lost. The list is of those that count.
@@ -585,13 +594,7 @@ void Publisher::finish(const std::vector<job::Output>& writes) {
     if (destinations_.has(write.file) && !(write.waits && destinations_.is_damaged(write))) {
       if (published.contains(write.dataset) && published[write.dataset].number > write.number)
         published.erase(write.dataset);
-    } else if (const auto left = leftovers_.find(write.file.path);
-               left != leftovers_.end() && !left->second.writes.contains(write.dataset)) {
-      lost.push_back(write);                  // Unless the file that is put back has it.
-    } else if (destinations_.holds(write)) {  // The log is an old one.
-      published[write.dataset] = Mark::of(write);
-      leftovers_.erase(write.file.path);
-    } else {
+    } else if (leftovers_.contains(write.file.path) || !finds_in_place(write)) {
       lost.push_back(write);
     }
   }
@@ -601,11 +604,9 @@ void Publisher::finish(const std::vector<job::Output>& writes) {
   take_back_before(kAll);
   work(Merging::now);
   std::vector<std::string> names;
-  for (const job::Output& write : lost) {
-    if (destinations_.holds(write))
-      files_[write.file.path].published[write.dataset] = Mark::of(write);
-    if (!has_published(write)) names.push_back(to_string(Location{write.file.path, write.dataset}));
-  }
+  for (const job::Output& write : lost)
+    if (!has_published(write) && !finds_in_place(write))
+      names.push_back(to_string(Location{write.file.path, write.dataset}));
   if (!names.empty())
     throw LostOutput(fmt::format("what it wrote to {} was lost before it could be put there",
                                  name_several(names)));

@@ -304,6 +304,7 @@ class Publisher {
   Counts raise_counts(const std::string& path) const;
   bool has_departed(const job::Output& write);
   std::string word_of_put_back(const std::vector<job::Output>& last_writes);
+  bool finds_in_place(const job::Output& write);
   void replace_inputs();
   void publish_file(File& file);
   void replace(File& file, const std::vector<Placing>& steps);
