@@ -192,3 +192,10 @@ def test_a_program_that_numbers_its_results_overwrites_none(tessel, tmp_path, na
         run(tessel, status=75 if day == 2 else 0)
         shutil.rmtree(tmp_path / "new")
     assert [np.load(tmp_path / f"day{day}.npy")[0] for day in range(2)] == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/interpreted_rerun_of_a_job_stacks_its_own_result.md")
+def test_the_interpreter_does_not_find_a_jobs_result(tessel, tmp_path):
+    tessel.write(STACKING)
+    fill(tmp_path, a=[1, 1])
+    assert run(tessel).stdout == run(tessel, "--interpret").stdout
