@@ -1,11 +1,14 @@
 """A batch script that tries several values of a tunable, and is requeued."""
 
+import pytest
 from lives import ONE_MACHINE, step_until_saved
 
 
-def test_an_earlier_command_does_not_give_a_later_ones_result(held):
+@pytest.mark.parametrize("baseline", [["--set=gain=1"], []], ids=["set", "by default"])
+def test_an_earlier_command_does_not_give_a_later_ones_result(held, baseline):
     def submit(gain, requeues):
-        return held.submit(*ONE_MACHINE, f"--set=gain={gain}", env={"SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": str(requeues)})
+        settings = baseline if gain == 1 else [f"--set=gain={gain}"]
+        return held.submit(*ONE_MACHINE, *settings, env={"SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": str(requeues)})
 
     held.write("tunable gain = 1\nvar u: [0..9] int\niterate k in 0..200 { u += gain + held(if gain > 1 then k else 0) }\nprint max(u)")
     held.allow(1)

@@ -31,6 +31,9 @@ bool names_machines(const std::string& word) {
 // requeues, has given a command with those values for the Nth time since the last.
 constexpr char kBatchValues[] = "batch-values";
 
+/// Each note holds these, to tell which run its command belonged to.
+std::string first_values_in(const Json& job) { return job.at("parameters").dump(); }
+
 }  // namespace
 
 bool join_batch_job(Request& request) {
@@ -48,7 +51,7 @@ bool join_batch_job(Request& request) {
 
 void keep_changes_if_requeued(Request& request) {
   const char* const batch_job = std::getenv("SLURM_JOB_ID");
-  if (request.tuned.empty() || batch_job == nullptr || request.job_directory.empty()) return;
+  if (request.tunables.empty() || batch_job == nullptr || request.job_directory.empty()) return;
   const char* const count = std::getenv("SLURM_RESTART_COUNT");
   const std::string requeues = count != nullptr ? count : "0";
   const std::optional<Ledger> ledger = Ledger::is_in(request.job_directory)
@@ -71,25 +74,23 @@ void keep_changes_if_requeued(Request& request) {
   if (job->at("output") != request.job.output_directory ||
       (!job->value("checkpoints", false) && !RestartPoints::is_one_in(*ledger->folder())))
     return;
-  const life::Values first = job->at("parameters");
-  const life::Values latest = life::latest_values(first, life::changes_in(ledger->book()));
+  // On one machine a later command may have begun a run of its own, from other first values.
   const bool has_other_commands = std::ranges::any_of(notes, [&](const std::string& note) {
     return note.starts_with(fmt::format("{}.", batch_job)) && !note.starts_with(command);
   });
+  const bool is_its_run = std::ranges::any_of(notes, [&](const std::string& note) {
+    return note.starts_with(command) &&
+           read_or_nothing(folder->path(note)) == first_values_in(*job);
+  });
+  if (has_other_commands && !is_its_run && !job->value("checkpoints", false)) {
+    throw Refusal(fmt::format(
+        "the job was requeued, and {} now holds the unfinished run of a later command. Give that "
+        "command to finish it. To try several values in one script, give each its own --job",
+        request.job_directory.string()));
+  }
+  const life::Values latest =
+      life::latest_values(job->at("parameters"), life::changes_in(ledger->book()));
   for (const auto& value : life::new_values(request.tuned, latest)) {
-    // On one machine a later command may have begun a run of its own, which never had this value.
-    const auto has_it = [&](const job::Change& change) {
-      return life::new_values({value}, life::latest_values(first, {&change, 1})).empty();
-    };
-    if (has_other_commands && !job->value("checkpoints", false) &&
-        !life::new_values({value}, first).empty() &&
-        std::ranges::none_of(life::changes_in(ledger->book()), has_it)) {
-      throw Refusal(fmt::format(
-          "the job was requeued, and {} now holds the unfinished run of a later command, in which "
-          "`{}` is not {}. Give that command to finish it. To try several values in one script, "
-          "give each its own --job",
-          request.job_directory.string(), value.first, value.second));
-    }
     request.tuned.erase(value.first);
     Display(request).say(fmt::format(
         "the job was requeued, so `{}` keeps its later value, and does not go back to {}",
@@ -99,7 +100,9 @@ void keep_changes_if_requeued(Request& request) {
 
 void note_batch_values(const Request& request) {
   if (request.batch_note.empty()) return;
-  request.job_folder->make_folder(kBatchValues).replace(request.batch_note, "");
+  const std::optional<Json> job = Ledger(request.job_folder).description();
+  request.job_folder->make_folder(kBatchValues)
+      .replace(request.batch_note, job ? first_values_in(*job) : "");
   request.job_folder->sync();
 }
 
