@@ -6,7 +6,7 @@
 
 **Cause.** Values were spelt with `str`, which an `Enum` overrides.
 
-**Fix.** A member stands for its value.
+**Fix.** A member that is a `str` stands for its value. At first every member did, and a check found that one which prints its name then gave its number.
 
 **Cost.** None.
 

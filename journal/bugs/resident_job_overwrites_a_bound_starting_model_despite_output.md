@@ -6,7 +6,7 @@
 
 **Cause.** As for [a stale input](resident_job_reads_a_stale_npy_beside_an_edited_table.md).
 
-**Fix.** The same.
+**Fix.** The same. A check found that it first missed the functions that only the caller calls, so it now looks at the program with its driver.
 
 **Cost.** None.
 

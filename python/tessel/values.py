@@ -167,7 +167,7 @@ def spelling(value):
 
 
 def _scalar_spelling(value: Any) -> str:
-    if isinstance(value, Enum):
+    if isinstance(value, Enum) and isinstance(value, str):
         value = value.value
     if value is not np.ma.masked and isinstance(value, (np.generic, np.ndarray)) and value.dtype.kind not in "mM":
         value = as_array(value).item()

@@ -125,6 +125,7 @@ NAMED = {
     "an indented row that is struck out": ("\tk\tt\n\t1\t5\n\t#2\t6\n", "t", [5]),
     "a list beside other decimal points": ("t\tchannels\tw\n2.250\t3\t0.5\n1.500\t1,2\t1\n", "t", [2.25, 1.5]),
     "thousands beside decimal commas": ("t\tx\n0,5\t980\n0,75\t1.250\n", "x", ":decimal=point"),
+    "thousands beside percentages and days": ("t\tday\tx\n0,5%\t03.04\t1.250\n", "x", ":decimal=point"),
     "three decimals beside a list": ("channels\tx\n1,2\t0.980\n1,3\t1.250\n", "x", [0.98, 1.25]),
     "pandas's header of two levels": (",t,t\n,mean,std\nstation,,\nA,1.5,2\n", "mean", "line 3"),
     "a column of units, and no values": ("t,unit\n,mm\n,mm\n", "t", [NAN, NAN]),

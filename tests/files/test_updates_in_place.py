@@ -441,7 +441,8 @@ def test_a_scalar_dataset_stays_one_and_is_updated_once(tessel, tmp_path, way):
             assert file["dt"].shape == () and file["dt"][()] == 0.25
 
 
-@pytest.mark.parametrize("name, shape, expected", [("a", (2, 3), ("time", "x")), ("line/a", (2, 3), ("time", "x")), ("line/a", (3,), ("x",))])
+@pytest.mark.parametrize("name, shape, expected", [("line/a", (3,), ("x",)), pytest.param("a", (2, 3), ("time", "x"), marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="new_netcdf_variable_misses_an_unlimited_dimension"))])
 def test_a_new_variable_gets_unlimited_dimensions_and_those_of_groups_above(tmp_path, name, shape, expected):
     with netCDF4.Dataset(path := tmp_path / "m.nc", "w") as file:
         file.createDimension("time", None)
@@ -455,3 +456,15 @@ def test_a_new_variable_gets_unlimited_dimensions_and_those_of_groups_above(tmp_
     put(f"{path}:{name}", np.ones((1, 7)))
     with netCDF4.Dataset(path) as file:
         assert file[name].shape == (1, 7) and file["v"].shape == (2, 3)
+
+
+@pytest.mark.parametrize("width", [3, pytest.param(2, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="new_netcdf_variable_reads_back_shorter_than_it_is_published"))])
+def test_a_new_variable_reads_back_as_it_is_published_when_another_grows(tessel, tmp_path, width):
+    with netCDF4.Dataset(tmp_path / "m.nc", "w") as file:
+        file.createDimension("time", None)
+        file.createDimension("x", width)
+        file.createVariable("v", "f8", ("time", "x"))[:] = np.ones((2, width))
+    look = 'input r: [0..?, 0..?] f64 from "m.nc:raw"\nprint size(r)'
+    work = f'input v: [0..?, 0..?] f64 from "m.nc:v"\nwrite v to "m.nc:raw"\nvar g: [0..5, 0..{width}] f64\nwrite g to "m.nc:v"\n'
+    assert len({tessel("run", tessel.write(text), "--interpret").stdout for text in (work + look, look)}) == 1

@@ -109,6 +109,16 @@ def test_a_member_of_an_enumeration_is_its_value():
     assert printed('param method = "", both = ["", ""]\nprint method, both[1]', params={"method": method, "both": [method] * 2}) == "cg cg\n"
 
 
+def test_one_that_is_no_string_is_spelt_as_it_prints():
+    class Phase(enum.Enum):
+        S = 2
+
+        def __str__(self):
+            return self.name
+
+    assert printed('param phase = ""\nprint phase', params={"phase": Phase.S}) == "S\n"
+
+
 def test_strings_among_parameters_arrive_whole():
     program = 'param names = ["A", "B"], text = "A"\nprint "<{names[0]}> <{names[1]}> <{text}>"'
     assert printed(program, params={"names": ["x,y", "  "], "text": " a, b"}) == "<x,y> <  > < a, b>\n"

@@ -18,10 +18,11 @@ def test_an_old_array_does_not_hide_an_edited_table(tmp_path):
         assert job.outputs["total"] == 2
 
 
-def test_a_bound_starting_model_is_not_replaced_in_spite_of_output():
+@pytest.mark.parametrize("end", ["output model", "fn step() { output model }"])
+def test_a_bound_starting_model_is_not_replaced_in_spite_of_output(end):
     np.save("start.npy", [1.0])
     with pytest.raises(package.Mistake, match="input:model"):
-        package.Job("input model: [0..?] f64\nmodel += 1\noutput model", processes=1, bind="model=start.npy", output="results")
+        package.Job("input model: [0..?] f64\nmodel += 1\n" + end, processes=1, bind="model=start.npy", output="results")
 
 
 def test_a_nan_is_trapped():

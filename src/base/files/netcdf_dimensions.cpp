@@ -119,21 +119,22 @@ std::vector<Hdf5Id> choose_dimensions(hid_t file, const std::string& name, const
   const auto is_in_doubt = [&](std::int64_t length) {
     return std::ssize(neighbours.by_length[length]) * std::ranges::count(shape, length) > 1;
   };
-  // A variable grows with an unlimited dimension, so one length is too little to go by.
-  const bool has_a_model = neighbours.of_that_shape.size() == 1 && shape.size() > 1;
-  const auto would_be_missed = [&](std::int64_t length) {
-    return std::ranges::any_of(neighbours.by_length[length], [&](hobj_ref_t dimension) {
-      return neighbours.further_up.contains(dimension) ||
-             (has_a_model && neighbours.unlimited.contains(dimension));
+  const auto fits_any_of = [&](const std::set<hobj_ref_t>& dimensions) {
+    return std::ranges::any_of(shape, [&](std::int64_t length) {
+      const References& fitting = neighbours.by_length[length];
+      return std::ranges::find_first_of(fitting, dimensions) != fitting.end();
     });
   };
-  if (std::ranges::none_of(shape, is_in_doubt) && std::ranges::none_of(shape, would_be_missed))
-    return {};
+  // A variable would grow with an unlimited dimension, which a job that reads it back cannot
+  // foresee.
+  const bool would_be_missed =
+      fits_any_of(neighbours.further_up) && !fits_any_of(neighbours.unlimited);
+  if (std::ranges::none_of(shape, is_in_doubt) && !would_be_missed) return {};
   std::vector<Hdf5Id> chosen;
   for (std::size_t d = 0; d < shape.size(); ++d) {
     const References& fitting = neighbours.by_length[shape[d]];
     // Nothing tells along which of two dimensions a vector lies.
-    if (has_a_model)
+    if (neighbours.of_that_shape.size() == 1 && shape.size() > 1)
       chosen.push_back(follow(file, neighbours.of_that_shape.begin()->at(d)));
     else if (!fitting.empty() && !is_in_doubt(shape[d]))
       chosen.push_back(follow(file, fitting[0]));

@@ -303,9 +303,12 @@ class Audit {
     const bool has_comma = row.find(',') != kNone;
     if (layout_.separator != ',' && !layout_.others_have_points &&
         ((has_comma && !layout_.others_have_commas) || row.find('.') != kNone)) {
-      for (const std::string_view cell : cells_)
-        if (starts_as_number(cell))
-          note_mark(cell, layout_.others_have_commas, layout_.others_have_points);
+      for (const std::string_view cell : cells_) {
+        const bool is_a_day = cell.starts_with('0') && cell.find('.') == 2;  // As 03.04 is.
+        if (starts_as_number(cell) && !is_a_day)
+          note_mark(cell.substr(0, cell.find_last_not_of("% ") + 1), layout_.others_have_commas,
+                    layout_.others_have_points);
+      }
     }
     const bool doubts_points = layout_.separator != ',' && !layout_.has_points;
     if ((!has_comma || layout_.has_commas) && !(doubts_points && row.find('.') != kNone)) return;

@@ -112,7 +112,7 @@ ExitStatus serve_program(ServeOptions options) {
   auto settings = program.parameters;
   if (options.program.trap_nan) settings.emplace(check::kTrapNan, "");
   resident::Driver driver = resident::make_driver(program.tree, settings);
-  tree::Program as_written = std::exchange(program.tree, std::move(driver.program));
+  program.tree = std::move(driver.program);
   const std::set<std::string> given = files::argument_names(kWireArguments);
   require_inputs(driver.interface, given);
   take_given_inputs(driver.interface, given, program.tree);
@@ -125,7 +125,7 @@ ExitStatus serve_program(ServeOptions options) {
   job.executable =
       compiler::compile_and_build(program.tree, compiling, compiler::Processors::this_machine);
   fill_in(job, program);
-  require_sound_files(std::move(as_written), given, job);
+  require_sound_files(program.tree, given, job);
   request.caller = {caller,
                     {kWireSocket, kWireArguments, kWireResults},
                     [&](std::vector<FileDescriptor> descriptors) {
