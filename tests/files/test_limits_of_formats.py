@@ -95,3 +95,8 @@ def test_an_enumeration_that_only_the_submitter_has_is_written_whole_in_spite_of
     machines.finish()
     with h5py.File(machines.data / "m.h5") as file:
         assert file["a"][:].all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="same_matrix_written_twice_to_an_npz_is_refused")
+def test_one_matrix_may_be_written_to_an_npz_under_two_names(tessel):
+    tessel("run", tessel.write('var A: [0..3, 0..3] f64 = 1\nfn save(m: [0..3, 0..3] f64) { write m to "A.npz" }\nsave(A)\nwrite A to "A.npz"'), "--interpret")
