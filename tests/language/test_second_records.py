@@ -68,6 +68,17 @@ MEANINGS = {
         "fn f<R>(x: [R] f64) { var y: [R] f64 border like(x) = x; return sum(y) }\nprint f(u), f(v)",
         "12 20",
     ),
+    "local_pairs": (
+        generic("fn both(k: int) -> (f64, f64) = x[k] * (3, 4); "
+                "fn all(k: int) { var s = (0.0, 0.0); s += x[k] * (3, 4); let (_, b) = x[k] * (3, 4); let t = x[k] * (3, 4, 5); return s.0 + b + t.2 }; "
+                "[i in R] y = all(i) + both(i).0"),
+        "[30 30 30]",
+    ),
+    "weights_beside_a_taper": (
+        "fn taper<R>(x: [R] f64, k: int) = k * size(region_of(x))\n"
+        + generic("y = sum[i in R](taper(x, i) * (1, 2) * x[i])", "f(model).b[0], sum[i in region_of(model)]((1, 2) * i * model[i])"),
+        "45 15",
+    ),
     "moment": (
         "var image: ([Line, Picks] f64, [Line, Picks] f64) = 1\n"
         "fn f<R>(x: [R] f64) { fn moment(c) = x[c] * c; return sum[c in R](moment(c)) }\nprint f(image)",

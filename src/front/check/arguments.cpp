@@ -28,18 +28,14 @@ void add_pointers(Signature& signature, Parameters parameters) {
   for (const syntax::Parameter& parameter : parameters) signature.parameters.push_back(&parameter);
 }
 
-bool is_tuple(const Context& context, const syntax::TypeExpr& type) {
-  if (type.kind != Kind::name) return type.kind == Kind::tuple;
-  const Symbol* named = find_symbol(context, name_of(type), NameKind::type);
-  return named && std::holds_alternative<RecordName>(named->entity);
-}
-
 ArrayExpr check_one_value(Context& context, const syntax::Parameter& parameter,
                           const Syntax& written) {
   const auto elements =
       is_tuple(context, parameter.type) ? wanting_elements(context) : std::nullopt;
   const Temporarily apart(context.names.taken_apart,
                           is_tuple(context, parameter.type) ? &written : nullptr);
+  const Temporarily whole(context.names.wants_tuple,
+                          context.names.wants_tuple || is_tuple(context, parameter.type));
   Expr value = check_value(context, written);
   if (parameter.inout) value = as_target(context, std::move(value));
   return {std::move(value), {}, written.span, name_of_place(context, written) != nullptr};
@@ -79,6 +75,12 @@ ArrayExpr check_anything(Context& context, const syntax::Parameter& parameter,
 }
 
 }  // namespace
+
+bool is_tuple(const Context& context, const syntax::TypeExpr& type) {
+  if (type.kind != Kind::name) return type.kind == Kind::tuple;
+  const Symbol* named = find_symbol(context, name_of(type), NameKind::type);
+  return named && std::holds_alternative<RecordName>(named->entity);
+}
 
 Signature signature_of(const FunctionName& function) {
   Signature signature{function.syntax->name,  function.syntax->generics, {},

@@ -29,6 +29,9 @@ using Arguments = std::vector<std::optional<ArrayExpr>>;
 std::vector<syntax::Parameter> for_caller(Context& context, const Signature& signature,
                                           std::span<const syntax::Parameter> written);
 
+/// Or the name of a record.
+bool is_tuple(const Context& context, const syntax::TypeExpr& type);
+
 /// One argument, or a default. An array's is checked `over` its region, if that is known.
 ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
                          const Syntax& written, const std::optional<Region>& over = std::nullopt);

@@ -321,6 +321,7 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
     Arguments arguments =
         check_arguments(context, function->syntax->name, parameters, arguments_of(call), call.span);
     FunctionName callee_here = *function;
+    const bool has_generic = std::ranges::any_of(arguments, is_generic_group);
     const Takes narrowed =
         taken_by(context, [&] { tie_call(context, callee_here, arguments, call.span); });
     // For `x: [R] T`, either R stands for several regions, or T for a tuple.
@@ -339,9 +340,14 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
       result = call_with(context, callee_here, std::move(arguments), call.span, stands,
                          call.expansion != nullptr);
     });
-    if (FormulaType* type = context.names.typing;
-        callee_here.tie && takes >= Takes::region && type && type->shape)
-      type->parts[&call].takes = takes;
+    if (FormulaType* type = context.names.typing; callee_here.tie && type && type->shape) {
+      // A number that comes of a field's region counts as its data: it cannot be an index's tuple.
+      const Expr* value = result ? std::get_if<Expr>(&*result) : nullptr;
+      const bool is_data =
+          value && value->type.kind != Type::Kind::tuple && (takes >= Takes::region || has_generic);
+      if (is_data || takes >= Takes::region)
+        type->parts[&call].takes = is_data ? Takes::elements : takes;
+    }
     return result;
   }
   if (const auto* record = std::get_if<RecordName>(&named))

@@ -274,6 +274,7 @@ struct Names {
   /// argument, and any does in a reduction that uses the index.
   enum class Tied { none, generic_groups, all_groups } tied = Tied::generic_groups;
 
+  bool wants_tuple = false;  // The present value goes into one, by a target or a written type.
   const Syntax* taken_apart = nullptr;  // The `f(i)` of `f(i).vp`, or an argument for a tuple.
 
   Names with(Scope scope) const {

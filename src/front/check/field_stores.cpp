@@ -48,6 +48,7 @@ FieldStore check_field_store(Context& context, const syntax::Assign& statement) 
   if (context.domains.empty()) domain.emplace(context.domains);
   Operand target{&statement.target, check_place(context, statement.target)};
   if (domain && !(*domain)->region) domain.reset();
+  const Temporarily whole(context.names.wants_tuple, target.value.type.kind == Type::Kind::tuple);
   Operand value{&statement.value, check_value(context, statement.value)};
   if (const FormulaType* type = context.names.typing;
       type && type->shape && !field_of(context, statement.target))

@@ -353,6 +353,9 @@ void check_return(Context& context, const syntax::Return& statement, Span span) 
   Temporarily domains(context.domains, {});
   if (routine.result && routine.result->group)
     return return_group(context, check_group(context, *statement.value), span);
+  const Temporarily as_tuple(
+      context.names.wants_tuple,
+      routine.result && !routine.returned && routine.result->type->kind == Type::Kind::tuple);
   if (routine.result && routine.result->rank == 0)
     return return_value(context, check_entity(context, *statement.value), statement.value->span);
   ArrayExpr whole = check_fields(context, *statement.value, routine.result_region);

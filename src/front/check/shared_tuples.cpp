@@ -48,6 +48,9 @@ bool is_shared_out(const Context& context, const Operand& operand, const Operand
   if (context.names.tie && operand.takes != Takes::part_of_tuple && tie_of(context, tuple))
     return false;
   const bool suits_fields = agree_at_top(own, field.shape);
+  if (context.names.tie && !field_of(context, *other.written) &&
+      (!suits_fields || context.names.wants_tuple))
+    return false;
   const bool is_index = follows_any_index(context, tuple);
   if (agree_at_top(own, top_shape_of(other.value.type)) &&
       depth_of(tuple.type) <= depth_of(other.value.type)) {
@@ -60,8 +63,10 @@ bool is_shared_out(const Context& context, const Operand& operand, const Operand
   }
   // No target says what type is meant in `sum[c in Grid](m * c)`.
   if (is_index && context.domains.back().is_reduction) {
-    if (suits_fields && !field.is_for_one_array) refuse_two_levels(context, tuple, field.shape);
-    return false;
+    if (!suits_fields || field.shape.is_generic) return false;
+    // But in `sum[i in region_of(m)]((1, 2) * i * m)`, the tuple cannot be the index.
+    if (!field.is_for_one_array || context.domains.back().indices.size() > 1)
+      refuse_two_levels(context, tuple, field.shape);
   }
   return true;
 }
@@ -121,6 +126,12 @@ std::optional<Field> field_taken(const Context& context, const Operand& operand)
 }
 
 }  // namespace
+
+bool declares_tuple(const Context& context, const syntax::Declare& declare) {
+  if (!declare.value || declare.value->kind == Syntax::Kind::tuple) return false;
+  return declare.pattern.kind == Syntax::Kind::tuple ||
+         (declare.type && is_tuple(context, *declare.type));
+}
 
 void share_out(Context& context, Operand& operand, const Operand& other) {
   if (operand.value.type.kind != Type::Kind::tuple || field_taken(context, operand)) return;

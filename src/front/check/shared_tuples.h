@@ -12,6 +12,9 @@ struct Operand {
   Takes takes = Takes::nothing;  // In a tied function: of its field.
 };
 
+/// Whether the declaration says that its value is a tuple, so that none is shared out in it.
+bool declares_tuple(const Context& context, const syntax::Declare& declare);
+
 /// If `operand` is such a tuple, leaves the part that belongs to the field of `other`.
 void share_out(Context& context, Operand& operand, const Operand& other);
 

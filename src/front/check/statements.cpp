@@ -16,6 +16,7 @@
 #include "front/check/inout.h"
 #include "front/check/names.h"
 #include "front/check/reduction_uses.h"
+#include "front/check/shared_tuples.h"
 
 namespace tessel::check {
 namespace {
@@ -156,10 +157,15 @@ void dispatch(Context& context, const syntax::Stmt& statement) {
   match(
       statement.node,
       [&](const syntax::Declare& node) {
+        const Temporarily whole(context.names.wants_tuple,
+                                context.names.tie && declares_tuple(context, node));
         const Takes takes = taken_by(context, [&] { check_declare(context, node, span); });
         for (const Syntax* pattern : node.patterns()) note_holders(context, *pattern, takes);
       },
       [&](const syntax::Assign& node) {
+        const Temporarily whole(
+            context.names.wants_tuple,
+            node.target.kind == Syntax::Kind::tuple && node.value.kind != Syntax::Kind::tuple);
         note_holders(context, node.target,
                      taken_by(context, [&] { check_assign(context, node, span); }));
       },
