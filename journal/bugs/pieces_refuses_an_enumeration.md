@@ -1,4 +1,4 @@
-# `--pieces` refused an enumeration (partly open)
+# `--pieces` refused an enumeration
 
 **Found by.** A check of a fix.
 
@@ -6,10 +6,8 @@
 
 **Cause.** A virtual dataset cannot keep the type, and workers chose pieces without looking at the old file.
 
-**Fix.** Rank 0 looks, and such a dataset is written whole.
-
-**Still open.** Machines that share no directory cannot borrow an old file outside `--input`. The publisher then still refuses an enumeration, and a resizable dataset becomes fixed. Lending every HDF5 file below `--output` would mend that, but sends the machines more than they may ask for now.
+**Fix.** Rank 0 looks, and such a dataset is written whole. Machines that lack the file borrow it. Only one that the submitter does not send, being outside `--input` and `--output` and not bound, is treated as before.
 
 **Cost.** One more look at the old file for each write in pieces.
 
-**Test.** `test_an_enumeration_and_a_dataset_that_can_grow_are_written_whole_in_spite_of_pieces` in `tests/files/test_updates_in_place.py`. What is open is expected to fail in `tests/files/test_limits_of_formats.py`.
+**Test.** `test_an_enumeration_and_a_dataset_that_can_grow_are_written_whole_in_spite_of_pieces` in `tests/files/test_updates_in_place.py`. For separate machines, see `tests/files/test_limits_of_formats.py`.

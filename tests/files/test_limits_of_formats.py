@@ -83,7 +83,7 @@ def test_an_addition_on_a_file_server_leaves_no_copy(tessel, tmp_path):
     assert not list(tmp_path.glob("m.replaced-*"))
 
 
-@pytest.mark.parametrize("inputs", ["view/data", pytest.param("pace", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="pieces_refuses_an_enumeration"))])
+@pytest.mark.parametrize("inputs", ["view/data", "pace"])
 def test_an_enumeration_that_only_the_submitter_has_is_written_whole_in_spite_of_pieces(machines, inputs):  # noqa: F811
     for name in "ab":
         machines.own_folder(name)
