@@ -60,7 +60,8 @@ def test_only_the_nonzeros_of_a_vast_matrix_are_visited(tessel, reduction):
 
 @both_ways
 @pytest.mark.parametrize("statement", ["each s in 0..2 { a += gaps }", "let middle = median(gaps); print middle", "a = median(gaps)",
-                                       "each s in 0..2 { a += (s - 0.5) * inf }", "var t = 0.0; each s in 0..2 { t += (s - 0.5) * inf }"])
+                                       "each s in 0..2 { a += (s - 0.5) * inf }", "var t = 0.0; each s in 0..2 { t += (s - 0.5) * inf }",
+                                       "fn f(x: f64) { var t = 0.0; each s in 0..2 { t += (s - 0.5) * x }; return t }; each r in 0..2 { a += f(1) }; print f(inf)"])
 def test_totals_and_the_library_pass_a_gap_on(tessel, way, statement):
     assert "computes a NaN" in tessel("run", tessel.write(HEAD + statement), "--trap-nan", way, status=1).stderr
 
@@ -111,6 +112,7 @@ def test_so_is_one_under_a_mask(tessel, statement):
     ("where log(w[i]) > -1 and i == j] B = 1", "NaN at index (7, 0)"),
     ("where abs(i - j - w[i]) < 0.5] B = 1", "sum 999999"),
     ("where abs(i - j - sqrt(w[i])) < 0.5] B = 1", "NaN at index (7, 0)"),
+    ("where w[i] * inf + abs(w[j]) > 0 and i == j] B = 1", "sum 999999"),
     ("where A * w[j] > 1] B = 1", "sum 999999"),
     pytest.param("where log(w[i] + w[j]) > 0 and i == j] B = 1", "NaN at index (7, 7)",
                  marks=pytest.mark.xfail(strict=True, reason="journal/bugs/trap_nan_reads_a_block_outside_its_guard.md"))])

@@ -71,7 +71,7 @@ std::optional<tree::Domain> narrowed(tree::Domain domain, const Expr& test) {
   return is_narrower ? std::optional(std::move(domain)) : std::nullopt;
 }
 
-/// Whether a store can bound it in a box of indices, as it can `abs(x[i] - x[j])`.
+/// As `abs(x[i] - x[j])` is. It passes on any NaN among its operands.
 bool is_plain_arithmetic(const Expr& value) {
   if (value.op == Op::element) return read_of_matrix(value) == nullptr;
   constexpr Op kPlain[] = {Op::literal, Op::variable, Op::convert,  Op::negate,
@@ -82,15 +82,15 @@ bool is_plain_arithmetic(const Expr& value) {
          std::ranges::all_of(value.operands, is_plain_arithmetic);
 }
 
-/// Whether such bounds are likely to show that `test` is false nearly everywhere.
+/// Whether the indices alone keep `test` to a band, so that a store can skip the rest.
 bool is_rarely_true(const Expr& test) {
   if (test.op == Op::logical_and) return std::ranges::any_of(test.operands, is_rarely_true);
   if (test.op == Op::logical_or) return std::ranges::all_of(test.operands, is_rarely_true);
   const bool is_band = (test.op == Op::less || test.op == Op::less_equal) &&
                        test.operands[0].builtin == Builtin::abs;
-  return (is_band || test.builtin == Builtin::is_nan ||
-          (test.op == Op::equal && test.operands[0].type == Type::integer())) &&
-         std::ranges::all_of(test.operands, is_plain_arithmetic);
+  return (is_band || (test.op == Op::equal && test.operands[0].type == Type::integer())) &&
+         std::ranges::all_of(test.operands, is_plain_arithmetic) &&
+         !tree::find_expr(test, [](const Expr& part) { return part.op == Op::element; });
 }
 
 class Trapper {
@@ -101,6 +101,8 @@ class Trapper {
       std::set<tree::ArrayId> totals;
       for (const auto& [array, use] : loop.members->arrays)
         if (use.combine != Combine::none && !use.own_dimension) totals.insert(array);
+      outer_ = &*loop.members;
+      followed_.clear();
       note_totals(loop.body, totals);
     });
     const tree::Program& program = context.program;
@@ -148,8 +150,11 @@ class Trapper {
   /// not read those.
   void note_totals(const tree::Block& body, const std::set<tree::ArrayId>& totals) {
     tree::for_each_statement(body, [&](const tree::Stmt& statement) {
-      if (std::holds_alternative<tree::Loop>(statement.node))
-        inside_members_.insert(statement.span);
+      if (std::holds_alternative<tree::Loop>(statement.node)) {
+        for (const tree::ArrayId array : totals) totals_.insert({array, statement.span});
+        for (const auto& [variable, combine] : outer_->totals)
+          outer_totals_.insert({variable, statement.span});
+      }
       const auto* store = std::get_if<tree::Parallel>(&statement.node);
       if (store && totals.contains(store->array)) totals_.insert({store->array, statement.span});
       const auto* call = std::get_if<tree::Call>(&statement.node);
@@ -349,7 +354,12 @@ class Trapper {
     const Expr wanted = domain.mask.empty() ? *test : both(domain.mask[0], *test);
     if (read_of_matrix(wanted) != nullptr) return;
     if (const auto lines = narrowed(domain, *test)) return fail_where(*lines, test, span);
-    if (!is_rarely_true(wanted)) return;
+    if (!is_rarely_true(wanted)) {
+      if (test->builtin == Builtin::is_nan && is_plain_arithmetic(test->operands[0]))
+        for (const Expr& part : test->operands[0].operands)
+          if (has_floats(part.type)) search_formula(domain, holds_nan(part), span);
+      return;
+    }
     const Domain all{Region::whole(domain.region), domain.indices};
     const tree::ArrayId flags =
         declare_array(context_, {"", span}, Type::integer(), *all.region, {}, Storage::sparse);
@@ -398,16 +408,17 @@ class Trapper {
   std::optional<Expr> nans_in_totals(const tree::Stmt& statement) {
     const auto* loop = std::get_if<tree::Loop>(&statement.node);
     const Span span = statement.span;
-    if (loop == nullptr || !loop->members || inside_members_.contains(span)) return std::nullopt;
+    if (loop == nullptr || !loop->members) return std::nullopt;
     std::optional<Expr> all;
     const auto add = [&](Expr more) {
       all = all ? on_integers(Op::add, *all, std::move(more)) : std::move(more);
     };
     for (const auto& [variable, combine] : loop->members->totals)
-      if (const Expr total = read_variable(context_, variable); has_floats(total.type))
+      if (const Expr total = read_variable(context_, variable);
+          has_floats(total.type) && !outer_totals_.contains({variable, span}))
         add(select(holds_nan(total), integer(1), integer(0)));
     for (const auto& [array, use] : loop->members->arrays) {
-      if (use.combine == Combine::none || use.own_dimension ||
+      if (use.combine == Combine::none || use.own_dimension || totals_.contains({array, span}) ||
           !has_floats(context_.program.arrays[array].element))
         continue;
       Domain domain;
@@ -492,9 +503,10 @@ class Trapper {
   }
 
   Context& context_;
-  std::set<std::pair<tree::ArrayId, Span>> totals_;  // Of the stores to such arrays.
+  std::set<std::pair<tree::ArrayId, Span>> totals_;  // Of their stores, and inner loops.
   std::set<std::pair<tree::FunctionId, std::set<tree::ArrayId>>> followed_;
-  std::set<Span> inside_members_;  // Of loops.
+  std::set<std::pair<tree::VariableId, Span>> outer_totals_;  // Of the loops inside members.
+  const tree::Members* outer_ = nullptr;                      // While its totals are being noted.
   std::set<tree::VariableId> library_results_;
   Test is_vast_;
   bool skips_zeros_ = false;
