@@ -24,7 +24,7 @@ PLANTED = {
     "no result is shielded": ("life", "history.cpp", "if (late) results.standing.clear();", "results.standing.clear();", "intact result"),
     "a finished job always starts over": ("life", "history.cpp", "records_.may_have_checkpoint()", "false", "thrown away"),
     "a job is applied to its own result": ("life", "history.cpp", "finished.\n    records_.require_inputs(course);", "", "own result"),
-    "a restored output directory passes": (PUBLISHER, "publisher.cpp", "found && *found < known->second", "false", "without a result"),
+    "a restored output directory passes": (PUBLISHER, "publisher.cpp", "*found < known->second", "false", "without a result"),
 }
 
 
