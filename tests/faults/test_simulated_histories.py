@@ -37,7 +37,8 @@ def test_no_history_breaks_a_rule():
     assert done.returncode == 0, f"{done.stdout}{done.stderr}Replay one with: {SIMULATOR} histories SEED"
 
 
-@pytest.mark.parametrize("seed", [9_704, 19_571, 1_000_612, 1_020_734, 1_033_387, 10_051_174, 10_075_026, 10_122_579, 10_594_757, 20_156_730, 20_292_313])
+@pytest.mark.parametrize("seed", [9_704, 19_571, 1_000_612, 1_020_734, 1_033_387,
+                                  10_051_174, 10_075_026, 10_122_579, 10_594_757, 20_156_730, 20_292_313, 30_328_592, 50_000_798, 50_003_962])
 def test_nor_does_one_that_did(seed):
     assert simulate(SIMULATOR, seed, 1).returncode == 0
 

@@ -23,12 +23,11 @@ constexpr int kWaitsPerMerge = 20;
 
 }  // namespace
 
-std::string name_several(const std::vector<std::string>& names) {
-  constexpr std::size_t kMostNamed = 20;
+std::string name_several(const std::vector<std::string>& names, std::size_t most) {
   std::string text;
-  for (std::size_t i = 0; i < std::min(names.size(), kMostNamed); ++i)
+  for (std::size_t i = 0; i < std::min(names.size(), most); ++i)
     text += (i == 0 ? "" : ", ") + names[i];
-  if (names.size() > kMostNamed) text += fmt::format(" and {} more", names.size() - kMostNamed);
+  if (names.size() > most) text += fmt::format(" and {} more", names.size() - most);
   return text;
 }
 
@@ -402,6 +401,7 @@ bool Publisher::is_behind_leftover(const job::Output& write) {
   if (leftover == leftovers_.end() || !leftover->second.may_recur ||
       !destinations_.look_at(write.file.path))
     return false;
+  if (!destinations_.has(write.file)) return true;  // Nor does one that is lost add anything.
   const auto left = leftover->second.writes.find(write.dataset);
   // A saved write may have been put off, and then published with the others.
   if (left == leftover->second.writes.end()) return destinations_.holds(write);
@@ -419,11 +419,9 @@ void Publisher::take_back(const std::string& path) {
   for (const auto& [first, series] : file.pending) {
     const job::Output& write = series.latest;
     const auto left = leftover.writes.find(write.dataset);
-    if (left == leftover.writes.end() || destinations_.has(write.file)) continue;
-    const Mark& mark = left->second;
-    const bool is_repeated =
-        leftover.may_recur && mark.number == write.number && mark.hash == write.hash;
-    if (mark.name != write.file.name && !is_repeated) continue;
+    if (left == leftover.writes.end() || left->second.name != write.file.name ||
+        destinations_.has(write.file))
+      continue;
     file.published[write.dataset] = Mark::of(write);
     stays = true;
   }
@@ -716,8 +714,12 @@ std::string Publisher::word_of_departed(const std::vector<job::Output>& writes) 
   add("written by the job, but no longer there: ", gone);
   add("changed since the job wrote to it: ", changed);
   add("written by the job, but its pieces are missing: ", lacking);
-  if (is_finishing_)
-    add("written by an earlier run of the job, and no part of its results: ", strays(writes));
+  // Nothing else tells these from results, so many more are named.
+  constexpr std::size_t kMostStrays = 1000;
+  if (const auto names = is_finishing_ ? strays(writes) : std::vector<std::string>();
+      !names.empty())
+    add("written by an earlier run of the job, and no part of its results: ",
+        {name_several(names, kMostStrays)});
   return word;
 }
 

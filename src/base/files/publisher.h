@@ -31,8 +31,8 @@
 
 namespace tessel::files {
 
-/// For a message: the first twenty, and how many more there are.
-std::string name_several(const std::vector<std::string>& names);
+/// For a message: the first few, and how many more there are.
+std::string name_several(const std::vector<std::string>& names, std::size_t most = 20);
 
 /// One step in making a candidate. Only an HDF5 file takes several.
 struct Placing {

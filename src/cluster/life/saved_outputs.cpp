@@ -16,6 +16,15 @@ bool is_own(Attic& attic, const std::string& path, const files::Leftover& leftov
          (!leftover.old_name.empty() && hash == attic.hash_of(leftover.old_name));
 }
 
+/// A save may list these writes under their new names.
+void note_repeats(files::Leftover& leftover, const files::Leftover& repeated) {
+  for (const auto& [dataset, mark] : repeated.writes)
+    if (const auto left = leftover.writes.find(dataset); left != leftover.writes.end() &&
+                                                         left->second.number == mark.number &&
+                                                         left->second.hash == mark.hash)
+      left->second = mark;
+}
+
 }  // namespace
 
 SavedOutputs::SavedOutputs(Attic& attic, files::Publisher& publisher, const Frontier& frontier)
@@ -43,7 +52,10 @@ void SavedOutputs::let_stand(const job::Output& write, Frontier& frontier) {
 void SavedOutputs::record(bool has_published) {
   Record record{publisher_->leftovers(), save_};
   for (auto& [path, file] : files_) {
-    if (has_published && record.files.contains(path)) continue;  // It has only been repeated.
+    if (has_published && record.files.contains(path)) {
+      note_repeats(record.files.at(path), file);
+      continue;
+    }
     if (has_published) file.hash = attic_->hash_at(path);
     file.is_shared = file.has_datasets() && publisher_->touches(path) > touches_.at(path);
     record.files[path] = file;

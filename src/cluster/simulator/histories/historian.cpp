@@ -14,7 +14,8 @@ void Historian::show_line(std::size_t number, std::uint64_t line) {
 
 void Historian::publish(const std::string& path, const FakeFile& next) const {
   // One that the user has removed is written afresh, by each run from the start.
-  if (!known.results.contains(path) || removed.contains(path)) return;
+  if (!known.results.contains(path) || removed.contains(path) || written_afresh_.contains(path))
+    return;
   for (const auto& [dataset, version] : known.results.at(path).datasets) {
     if (project_.value_at(path, dataset) != version.value) continue;
     if (!next.datasets.contains(dataset) || next.datasets.at(dataset).value != version.value)
@@ -70,6 +71,7 @@ void Historian::succeed(const job::Changes& changes) {
   known.results = expected;
   known.is_finished = known.has_seen_end = true;
   removed.clear();
+  written_afresh_.clear();
 }
 
 std::set<std::uint64_t> Historian::values_of_outputs() const {
@@ -83,12 +85,13 @@ std::set<std::uint64_t> Historian::values_of_outputs() const {
 
 bool Historian::is_named(const std::string& name) const {
   const std::string& word = project_.directory.word_of_departed;
-  return word.find(name) != std::string::npos || word.find(" more") != std::string::npos;
+  return word.find(name) != std::string::npos ||
+         (removed.contains(name) && word.find(" more") != std::string::npos);
 }
 
 void Historian::forget_file(const std::string& path) {
   known.left_by_failure.erase(path);
-  if (known.results.erase(path) > 0) known.is_finished = false;
+  written_afresh_.insert(path);
 }
 
 void Historian::expect_files_of_failure() const {

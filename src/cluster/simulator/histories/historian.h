@@ -56,6 +56,7 @@ class Historian {
   bool is_named(const std::string& name) const;
 
   const FakeProject& project_;
+  std::set<std::string> written_afresh_;        // Since the user removed them.
   std::set<std::uint64_t> excused_, disowned_;  // By their values.
 };
 
