@@ -38,6 +38,7 @@ When should the files themselves go?
 | **Each when the job has got past it** | Chosen |
 
 Such a file is a **leftover**. A write that only repeats what led to it stays in the stage, so a retry that fails again, or earlier, changes no byte. Any other write replaces it; an HDF5 file is put back first, and so ends with an undisturbed run's bytes. One that is not written again goes once a save, or on one machine a write, lies beyond it, or else at the end. Until then `glob` and `exists` overlook it.
+We guessed that such a file must be a bad input's. [It need not be](bugs/retry_deletes_the_results_of_inputs_that_were_cleared_away.md), so it is kept in `taken-back/`. The simulator has no searches, and could not have shown that.
 
 Whenever the log is cut or removed, `published.earlier` gets the hashes of what it had. At its end the job names each of those that is still there and is no result. A result whose file holds one of those instead counts as lost.
 
@@ -83,12 +84,24 @@ Its first 20,000 seeds found four bugs:
 Later seeds found three ways in which an earlier end's results were believed to stand after they had been replaced or removed.
 The million seeds from 2,000,000 on gave nine complaints. One was the last of those three. For eight we changed the referee: four were the first limit below, and in four the user had removed both an output and the restart point.
 
-`tests/faults/test_simulated_histories.py` takes 15 fixes out, one at a time, and the simulator must object.
+An independent reading then found the referee's excuses too wide. It now always makes its final check, demands that a finished job makes a removed output again, that whatever stays of another history is named, that a refusal changes no output, and that a retry loses no file of the failed run.
+With those rules, about three million seeds found seven more faults. The test keeps a seed of each but the last.
+- A write that was only repeated, after its user had removed the file, was taken back. So it was on one machine and on many.
+- A write that had been lost passed for one of a leftover's, and so for published.
+- The log's count stood still while a directory was put back, so a second, newer backup passed.
+- After a restore, a lost write that a leftover happened to hold kept another history's datasets in that file. That took three tries.
+- A lost write took a leftover back too soon.
+- Only twenty of an earlier history's files were named.
+- A restart point's write that had been put off took its file back too soon.
 
-The referee excuses four things. An independent reading found the first two wider than they need be, and they have not been narrowed yet.
-- An output that the user removed need not be made again, even if the job had finished. Without that last part, 3,000 seeds were clean.
-- After a restore that parts the directories while files wait to be put back, no final check is made. One seed of 3,000 needs that. And files of an earlier history may stay, unnamed, after a run from the start.
+One complaint changed the referee. A file was removed after a kill, and a power cut then undid the unsynced fact that all was published. No command had ended with 0, so that removal counts as before the finish.
+
+`tests/faults/test_simulated_histories.py` takes 16 fixes out, one at a time, and the simulator must object.
+
+The referee still excuses these.
+- An output that the user removed before the job had finished need only be named.
+- So need what an earlier end wrote, and the files of a history that a run from the start has given up.
+- After a restore that parts the job's directory from its outputs, the files that are there may stay unnamed. The directory may never have known them.
 - A count gives away only an output directory that is behind the publisher's present log. One that is ahead of it, or that has no count, may pass for one that its user has changed. The status is then 0, and the referee demands that each wrong file be named.
-- If others add to an HDF5 file that a job wrote as it failed, and the job is then resumed without a change, those writes stand. A later change follows them, which may be too late.
 
 The run itself is a sketch there, as are the coordinator's placing of a change and the refusal of a copy whose original still exists. `tests/unit/simulator/tuning_test.cpp` and `tests/launch/test_random_lives.py` run the real ones.
