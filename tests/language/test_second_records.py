@@ -68,6 +68,15 @@ MEANINGS = {
         "fn f<R>(x: [R] f64) { var y: [R] f64 border like(x) = x; return sum(y) }\nprint f(u), f(v)",
         "12 20",
     ),
+    "whole_cells": (
+        "fn cell(k: int) = weights[k]\nweights.a[1] = 3\n"
+        "[i in region_of(model) where cell(i) != cell(0)] model = (cell(i) - cell(0)).a + 5\nprint model.b",
+        "[2 7 2]",
+    ),
+    "cells_in_a_sum": (
+        "fn relative(x: Pair, k: int) { let p = x[k]; return p / p.a }\nprint sum[i in region_of(weights)](relative(weights, i))",
+        "153",
+    ),
     "local_pairs": (
         generic("fn both(k: int) -> (f64, f64) = x[k] * (3, 4); "
                 "fn all(k: int) { var s = (0.0, 0.0); s += x[k] * (3, 4); let (_, b) = x[k] * (3, 4); let t = x[k] * (3, 4, 5); return s.0 + b + t.2 }; "
@@ -110,3 +119,16 @@ def test_refusal(tessel, text, cure):
 def test_two_generic_regions_that_are_given_the_same_one_are_refused(tessel):
     text = "fn f<R, S>(x: [R] f64, w: [S] f64) { var y = x; [i in R] y = before(w, i); return y }\nprint f(model, weights)"
     assert "over one generic region" in tessel("check", tessel.write(HEAD + text), status=1).stderr
+
+
+def still_open(name, *values):
+    return pytest.param(*values, id=name, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md"))
+
+
+@pytest.mark.parametrize(("text", "meant"), [
+    still_open("named_result_for_each_field_is_one_fields_in_a_total",
+               generic("fn spread(k: int) { let top = max[Line](x); return k + sum(x - top) }; [i in R] y = spread(i)"), "[0 1 2]\n"),
+    still_open("sum_without_brackets_still_pairs_unrelated_fields", generic("[i in R] y = sum(x[i] * picks)"), "[306 306 306]\n")])
+def test_right_or_refused(tessel, text, meant):
+    done = tessel("run", tessel.write(HEAD + text), "--interpret", status=None)
+    assert done.stdout == meant or "several-fields" in done.stderr

@@ -140,6 +140,18 @@ Given named_in(const Context& context, const Syntax& written) {
   return given;
 }
 
+/// Whether all its fields can be read at one index, so that `m[k]` is a tuple that may be meant
+/// whole.
+bool has_cells(const Context& context, const Group& group) {
+  std::set<ValueNumbers> regions;
+  for (const ArrayExpr& field : *group.fields) {
+    const auto* view = std::get_if<ArrayView>(&field.entity);
+    if (view == nullptr) return false;
+    regions.insert(context.arrays[view->id].numbers);
+  }
+  return regions.size() == 1;
+}
+
 bool has_generic_region(const syntax::Function& function, const syntax::TypeExpr& array) {
   return std::ranges::any_of(function.generics, [&](const syntax::Name& generic) {
     return array.extent && std::ranges::any_of(array.extent->operands, [&](const Syntax& item) {
@@ -188,7 +200,7 @@ bool is_tied(const Context& context, const Group& group) {
   const Names& names = context.names;
   if (!names.tie || names.tied == Names::Tied::none) return false;
   if (names.tied == Names::Tied::all_groups) return agree(group.shape, names.tie->field.shape);
-  return (group.shape.is_generic || names.tie->has_named_records) &&
+  return (group.shape.is_generic || (names.tie->has_named_records && !has_cells(context, group))) &&
          has_field(context, group, names.tie->field);
 }
 

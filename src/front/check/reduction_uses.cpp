@@ -14,6 +14,7 @@
 #include "front/check/reductions.h"
 #include "front/check/regions.h"
 #include "front/check/serial.h"
+#include "front/check/shared_tuples.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {
@@ -104,6 +105,15 @@ bool is_small(const std::optional<ArrayExpr>& argument) {
   return value && value->type.kind == Type::Kind::small;
 }
 
+/// In `sum[i in region_of(m)](f(m, i))`, a result with a part for each field gives each its own.
+void keep_own_part(ArrayExpr& input, const Field& field) {
+  Expr* value = std::get_if<Expr>(&input.entity);
+  if (value == nullptr) return;
+  const Shape own = top_shape_of(value->type);
+  if (own.names == field.shape.names && agree_at_top(own, field.shape))
+    *value = part_for(field, std::move(*value), Type::real());
+}
+
 /// Whether the use is a formula of its own, and so gives one result for any groups that it meets.
 enum class Joining { nothing, fields };
 
@@ -128,9 +138,15 @@ CheckedUse check_use(Context& context, const Syntax& call, Form form,
   Pushed domain(context.domains, {.is_reduction = true});
   const Syntax* key = use.bracket ? check_domain(context, *use.bracket) : nullptr;
   const auto inputs = for_caller(context, signature_of(*reduction), written.inputs);
-  for (auto& input : check_arguments(context, written.name, inputs, use.inputs, call.span, "input"))
-    arguments.push_back(std::move(input));
+  const Takes takes = taken_by(context, [&] {
+    for (auto& input :
+         check_arguments(context, written.name, inputs, use.inputs, call.span, "input"))
+      arguments.push_back(std::move(input));
+  });
   const bool joins_fields = joining == Joining::fields && field_of(context, call);
+  if (joins_fields && takes == Takes::part_of_tuple)
+    for (auto& input : std::span(arguments).subspan(written.parameters.size()))
+      if (input) keep_own_part(*input, *field_of(context, call));
   if (!domain->region && joins_fields && std::ranges::none_of(arguments, is_small))
     close_domain(context, *domain, point_region(), call.span);
   if (!domain->region)

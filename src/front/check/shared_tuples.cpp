@@ -71,22 +71,6 @@ bool is_shared_out(const Context& context, const Operand& operand, const Operand
   return true;
 }
 
-Expr part_for(const Field& field, Expr value, const Type& beside) {
-  std::size_t number = field.number;
-  const Span span = value.span;
-  const Shape* shape = &field.shape;
-  do {
-    if (!agree_at_top(top_shape_of(value.type), *shape))
-      refuse_shape(top_shape_of(value.type), *shape, span);
-    std::size_t part = 0;
-    for (; number >= count_fields(shape->parts[part]); ++part)
-      number -= count_fields(shape->parts[part]);
-    value = field_of(std::move(value), part);
-    shape = &shape->parts[part];
-  } while (!shape->parts.empty() && depth_of(value.type) > depth_of(beside));
-  return value;
-}
-
 /// After `let t = (a, 5)`, the 5 is an array. It would silently stretch a smaller field.
 void refuse_stretching(const Context& context, const Operand& part, int rank) {
   const auto is_of_tuples = [&](const Expr& expr) {
@@ -126,6 +110,22 @@ std::optional<Field> field_taken(const Context& context, const Operand& operand)
 }
 
 }  // namespace
+
+Expr part_for(const Field& field, Expr value, const Type& beside) {
+  std::size_t number = field.number;
+  const Span span = value.span;
+  const Shape* shape = &field.shape;
+  do {
+    if (!agree_at_top(top_shape_of(value.type), *shape))
+      refuse_shape(top_shape_of(value.type), *shape, span);
+    std::size_t part = 0;
+    for (; number >= count_fields(shape->parts[part]); ++part)
+      number -= count_fields(shape->parts[part]);
+    value = field_of(std::move(value), part);
+    shape = &shape->parts[part];
+  } while (!shape->parts.empty() && depth_of(value.type) > depth_of(beside));
+  return value;
+}
 
 bool declares_tuple(const Context& context, const syntax::Declare& declare) {
   if (!declare.value || declare.value->kind == Syntax::Kind::tuple) return false;

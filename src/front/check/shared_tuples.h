@@ -12,6 +12,9 @@ struct Operand {
   Takes takes = Takes::nothing;  // In a tied function: of its field.
 };
 
+/// The field's part of a tuple, down to the depth of the type that it stands `beside`.
+Expr part_for(const Field& field, Expr value, const Type& beside);
+
 /// Whether the declaration says that its value is a tuple, so that none is shared out in it.
 bool declares_tuple(const Context& context, const syntax::Declare& declare);
 
