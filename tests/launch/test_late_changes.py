@@ -111,16 +111,17 @@ def test_but_its_save_is_kept_if_a_file_was_to_blame(held, flaw):
     assert held.submit(*SIMULATED, "--set=step=1").wait().stdout == "120\n20\n140\n"
 
 
-def test_a_lower_step_mends_a_trip_that_was_split_and_spares_those_before(tessel, tmp_path):
+@pytest.mark.parametrize("steps", ["for t in 0..150 { p += own }", "for t in 0..150 * own { p += 1 }"], ids=["a factor", "a limit"])
+def test_a_lower_step_mends_a_trip_that_was_split_and_spares_those_before(tessel, tmp_path, steps):
     tessel.write("""tunable step = 2
         iterate shot in 0..3 {
           var p: [0..9] int
           let own = step
           print "shot", shot, own
           write p + own to "{shot}.npy"
-          for t in 0..150 { p += own }
+          STEPS
           assert shot == 0 or max(p) < 200
-        }""")
+        }""".replace("STEPS", steps))
     command = ["run", "program.tsl", "-n", 2, "--job", "job", *SIMULATED, "--save-period", 0]
     tessel.environment["TESSEL_LOW_THRESHOLDS"] = "1"
     tessel(*command, status=1)

@@ -214,14 +214,16 @@ class TakingUp {
   }
 
   /// Iterations are numbered otherwise once a limit has changed, so all limits hold from the start.
-  /// On one machine all values do.
+  /// On one machine all values do. But a job that goes back only to mend a trip repeats all before
+  /// that trip as it was.
   void start_over() {
-    if (const auto start = last_trip().saved_since) bring_changes_forward(book_, *start);
+    const std::optional<std::int64_t> trip_start = last_trip().saved_since;
+    if (trip_start) bring_changes_forward(book_, *trip_start);
     const Lasting nothing{facts_.turn + 1};
     book_.add(facts_.run, nothing, Durability::synced);
     records_.frontier().lower({});
     records_.shorten_log(nothing);
-    Values held = latest_values({}, changes_in(book_));
+    Values held = trip_start ? Values() : latest_values({}, changes_in(book_));
     if (!command_.is_on_one_machine)
       std::erase_if(held, [&](const auto& one) { return !command_.limits.contains(one.first); });
     hold_from_the_start(book_, records_, held);
