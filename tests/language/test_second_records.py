@@ -77,6 +77,10 @@ MEANINGS = {
         "fn relative(x: Pair, k: int) { let p = x[k]; return p / p.a }\nprint sum[i in region_of(weights)](relative(weights, i))",
         "153",
     ),
+    "pair_of_sums": (
+        "fn weight(k: int) { let (p, q) = picks[k]; return q / p }\nprint sum[i in region_of(picks)]((weight(i) * picks[i], weight(i)))",
+        "(7650, 300)",
+    ),
     "local_pairs": (
         generic("fn both(k: int) -> (f64, f64) = x[k] * (3, 4); "
                 "fn all(k: int) { var s = (0.0, 0.0); s += x[k] * (3, 4); let (_, b) = x[k] * (3, 4); let t = x[k] * (3, 4, 5); return s.0 + b + t.2 }; "
@@ -128,6 +132,10 @@ def still_open(name, *values):
 @pytest.mark.parametrize(("text", "meant"), [
     still_open("named_result_for_each_field_is_one_fields_in_a_total",
                generic("fn spread(k: int) { let top = max[Line](x); return k + sum(x - top) }; [i in R] y = spread(i)"), "[0 1 2]\n"),
+    still_open("call_on_a_named_record_inside_a_pair_counts_twice",
+               "fn cell(k: int) = model[k]\nprint sum[i in region_of(model)]((cell(i), 1))", "(9, 6)\n"),
+    still_open("call_on_a_named_record_inside_a_pair_counts_twice",
+               "fn cell(k: int) = picks[k]\nprint sum[i in region_of(picks)](cell(i))", "153\n"),
     still_open("sum_without_brackets_still_pairs_unrelated_fields", generic("[i in R] y = sum(x[i] * picks)"), "[306 306 306]\n")])
 def test_right_or_refused(tessel, text, meant):
     done = tessel("run", tessel.write(HEAD + text), "--interpret", status=None)

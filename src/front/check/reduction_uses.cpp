@@ -105,12 +105,12 @@ bool is_small(const std::optional<ArrayExpr>& argument) {
   return value && value->type.kind == Type::Kind::small;
 }
 
-/// In `sum[i in region_of(m)](f(m, i))`, a result with a part for each field gives each its own.
+/// In `sum[i in region_of(m)](f(m, i))`, a result with the fields' names gives each its part.
 void keep_own_part(ArrayExpr& input, const Field& field) {
   Expr* value = std::get_if<Expr>(&input.entity);
   if (value == nullptr) return;
   const Shape own = top_shape_of(value->type);
-  if (own.names == field.shape.names && agree_at_top(own, field.shape))
+  if (!own.names.empty() && own.names == field.shape.names)
     *value = part_for(field, std::move(*value), Type::real());
 }
 
