@@ -185,13 +185,12 @@ def test_real_data_in_place_of_a_stand_in_is_not_passed_over(tessel, tmp_path, m
 
 @pytest.mark.parametrize("names", ["aaa", "abc"])
 def test_a_program_that_numbers_its_results_overwrites_none(tessel, tmp_path, names):
-    source = 'read a from "new/a.npy"' if names == "aaa" else 'for p in glob("new/*") { read a from p }'
-    tessel.write(f'var a: [0..1] f64\n{source}\nlet count = size(glob("day*.npy"))\nwrite a to "day{{count}}.npy"')
+    tessel.write('var a: [0..1] f64\nfor p in glob("new/*") { read a from p }\nlet count = size(glob("day*.npy"))\nwrite a to "day{count}.npy"')
     for day, name in enumerate(names):
         fill(tmp_path / "new", **{name: [day]})
-        run(tessel, status=75 if day == 2 else 0)
+        run(tessel)
         shutil.rmtree(tmp_path / "new")
-    assert [np.load(tmp_path / f"day{day}.npy")[0] for day in range(2)] == [0, 1]
+    assert [np.load(tmp_path / f"day{day}.npy")[0] for day in range(3)] == [0, 1, 2]
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/interpreted_rerun_of_a_job_stacks_its_own_result.md")

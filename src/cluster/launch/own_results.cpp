@@ -46,20 +46,21 @@ std::vector<job::Output> versions_of(const Ledger& ledger, const job::Summary& w
 
 Run last_run(const Ledger& ledger, const Json& description) {
   const job::Summary written = written_so_far(ledger);
+  job::Inputs made = matches_added(ledger, written);
   std::set<std::string> for_results;
   for (const auto& [name, input] : ledger.inputs().read())
-    if (input.kind == job::Input::Kind::listing && input.chosen.empty())
-      for_results.insert(input.dataset);
+    if (made.contains(name) && input.chosen.empty()) for_results.insert(input.dataset);
   return {.terms = terms_of(description, node::relocation_in(*ledger.folder())),
           .replaced = ledger.finished_as() ? replaced_inputs(ledger, written) : job::Inputs(),
           .lengthened = lengthened_inputs(ledger),
-          .made = matches_added(ledger, written),
+          .made = std::move(made),
           .writes = versions_of(ledger, written),
           .for_results = std::move(for_results)};
 }
 
 bool is_empty(const Run& run) {
-  return run.replaced.empty() && run.lengthened.empty() && run.made.empty();
+  return run.replaced.empty() && run.lengthened.empty() && run.made.empty() &&
+         run.for_results.empty();
 }
 
 }  // namespace
@@ -141,6 +142,10 @@ OwnResults::OwnResults(const Request& request, const Json& earlier)
       runs_(decode_sealed<std::vector<Run>>(request.job_folder->read(kRecord).value_or(""))
                 .value_or(std::vector<Run>())) {
   Run last = last_run(Ledger(request.job_folder), earlier);
+  // Once such a pattern has found results, they would pass for files of the user's.
+  for (const Run& run : runs_)
+    if (Json::parse(run.terms).at("program_hash") == earlier.at("program_hash"))
+      last.for_results.insert(run.for_results.begin(), run.for_results.end());
   if (const auto same = std::ranges::find(runs_, last.terms, &Run::terms);
       same != runs_.end() && !is_empty(last)) {
     std::set<std::string> rewritten;
