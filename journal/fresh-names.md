@@ -31,6 +31,7 @@ The additions alone were run at full size, in that guest, with 125 from each mac
 | | NFS 3, `nolock` | NFS 4.2 |
 |---|---|---|
 | 16550526 | All 500, and four times status 0, in 32 minutes | The same, in 38 minutes |
+| 7a6b1d27 | The same, in 59 minutes on an overloaded host | The same, in 65 minutes |
 | 0.2.0 | 127. Three runs ended with a stale handle, and at least 17 datasets that had been published were lost | 127. Likewise three runs ended with 75, and at least 1 was lost |
 
 [The old versions](bugs/replaced_copies_stay_on_nfs.md) are kept for five minutes.

@@ -198,3 +198,20 @@ def test_the_interpreter_does_not_find_a_jobs_result(tessel, tmp_path):
     tessel.write(STACKING)
     fill(tmp_path, a=[1, 1])
     assert run(tessel).stdout == run(tessel, "--interpret").stdout
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/retry_on_one_machine_gathers_the_removed_shots_part.md")
+def test_a_retry_does_not_gather_the_part_of_a_removed_shot(tessel, tmp_path):
+    tessel.write('for p in glob("?.npy") { input u: [0..1] f64 from p; write u to "part-{p}"; assert u[0] > 0 }\nprint size(glob("part-*"))')
+    fill(tmp_path, a=[1], b=[0])
+    run(tessel, status=1)
+    (tmp_path / "b.npy").unlink()
+    assert run(tessel).stdout == "1\n"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/added_shot_stacks_the_old_stack_in_a_folder_of_parts.md")
+def test_nor_does_a_rerun_gather_the_old_stack(tessel, tmp_path):
+    tessel.write('for p in glob("?.npy") { write 1 to "parts/{p}" }\nlet n = size(glob("parts/*"))\nprint n\nwrite n to "parts/stack.npy"')
+    for count, name in enumerate("ab", 1):
+        fill(tmp_path, **{name: [1]})
+        assert run(tessel).stdout == f"{count}\n"

@@ -1,0 +1,11 @@
+# A retry on one machine gathers the removed shot's part
+
+**Found by.** A check of a fix.
+
+**Showed.** A job writes a part for each shot, and then gathers them with `glob`. It failed at a bad shot, which its user removed. The retry gathered that shot's part too, and ended with 0. So does 0.2.0.
+
+**Cause.** A pattern that is [meant for results](../own-results.md#refuse-or-pass-over) finds them once an input has gone, also if the run that wrote them never finished.
+
+**Not yet fixed.** Passing over such parts was built, and [lost the results of inputs that had only been cleared away](running_total_is_erased_on_a_day_with_an_empty_inbox.md). Doing so only after a failure, or refusing, is left to try.
+
+**Test.** An expected failure in `tests/launch/test_own_results.py`.
