@@ -136,6 +136,8 @@ def still_open(name, *values):
                "fn cell(k: int) = model[k]\nprint sum[i in region_of(model)]((cell(i), 1))", "(9, 6)\n"),
     still_open("call_on_a_named_record_inside_a_pair_counts_twice",
                "fn cell(k: int) = picks[k]\nprint sum[i in region_of(picks)](cell(i))", "153\n"),
+    still_open("weighted_sum_by_a_call_on_an_unnamed_tuple_crosses_fields",
+               "fn weight(k: int) = picks[k]\nfn f<R>(x: [R] f64) = sum[i in R](weight(i) * x[i])\nprint f(picks)", "7503\n"),
     still_open("sum_without_brackets_still_pairs_unrelated_fields", generic("[i in R] y = sum(x[i] * picks)"), "[306 306 306]\n")])
 def test_right_or_refused(tessel, text, meant):
     done = tessel("run", tessel.write(HEAD + text), "--interpret", status=None)
