@@ -96,6 +96,8 @@ With those rules, about three million seeds found seven more faults. The test ke
 
 One complaint changed the referee. A file was removed after a kill, and a power cut then undid the unsynced fact that all was published. No command had ended with 0, so that removal counts as before the finish.
 
+A million fresh seeds are [not yet clean](bugs/simulated_histories_that_still_fail.md).
+
 `tests/faults/test_simulated_histories.py` takes 16 fixes out, one at a time, and the simulator must object.
 
 The referee still excuses these.

@@ -43,6 +43,12 @@ def test_nor_does_one_that_did(seed):
     assert simulate(SIMULATOR, seed, 1).returncode == 0
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/simulated_histories_that_still_fail.md")
+@pytest.mark.parametrize("seed", [60_187_000, 60_605_996, 70_330_539, 70_366_547])
+def test_these_still_do(seed):
+    assert simulate(SIMULATOR, seed, 1).returncode == 0
+
+
 @pytest.mark.parametrize("bug", PLANTED)
 def test_a_planted_bug_is_caught(tmp_path, bug):
     folder, *change = PLANTED[bug]
