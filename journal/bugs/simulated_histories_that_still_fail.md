@@ -1,6 +1,6 @@
 # Simulated histories that still fail (open)
 
-**Found by.** The simulator of histories. The million seeds from 60,000,000 on gave two complaints, and those from 70,000,000 on gave a few more. None has been tried on the real programs.
+**Found by.** The simulator of histories. The million seeds from 60,000,000 on gave two complaints, and those from 70,000,000 on gave five, with the attempt below. None has been tried on the real programs.
 
 | Seed | Showed | Cause | Attempt |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-# A thawed worker outran its stop
+# A thawed worker outruns its stop (open)
 
 **Found by.** A rerun of an older bug's script.
 
@@ -6,8 +6,7 @@
 
 **Cause.** The worker woke before its node had read of the stop, and ran on to its gate. Thawing only the workers gave 39 iterations every time.
 
-**Fix.** A node notes each tick in the memory that it shares with its workers. After a gap of 3.5 s, no iteration begins until it has ticked for a second.
+**Fix.** **Not fixed.** One was built and undone: a node noted each tick in the memory that it shares with its workers, and after a gap of 3.5 s no iteration began until it had ticked for a second.
+That passed the test below. But `test_a_machine_that_wakes_puts_no_old_version_over_an_output` needs a thawed worker to go on for two iterations, up to a write. It must first be replaced by one that freezes the worker within the iteration that writes.
 
-**Cost.** One more reading of the clock in each iteration, and a second after such a gap.
-
-**Test.** In `tests/launch/test_sleepers.py`: `test_workers_that_thaw_before_their_nodes_wait_for_them`.
+**Test.** In `tests/launch/test_sleepers.py`: `test_workers_that_thaw_before_their_nodes_wait_for_them`, expected to fail.

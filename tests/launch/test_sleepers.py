@@ -3,6 +3,7 @@
 import signal
 import time
 
+import pytest
 from held import SIMULATED, send
 
 from support import wait_until
@@ -34,6 +35,7 @@ def test_one_whose_change_came_too_late_sees_it_made_by_another(held, tessel):
     assert second.wait().stdout == "total 240\ntotal 1200\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/thawed_worker_outruns_its_stop.md")
 def test_workers_that_thaw_before_their_nodes_wait_for_them(held):
     run = held.submit_and_join()
     held.run_to(60)
@@ -43,6 +45,7 @@ def test_workers_that_thaw_before_their_nodes_wait_for_them(held):
     held.allow()
     send(set(held.tessel.processes()) - {node.pid for node in held.nodes.values()}, signal.SIGCONT)
     time.sleep(1)  # For what must not happen.
-    assert max(held.trace()) == 60
+    reached = max(held.trace())
     held.signal_nodes(signal.SIGCONT)
     held.wait_until_gone()
+    assert reached == 60

@@ -236,7 +236,6 @@ void Crew::fail(Kind kind, std::string text) {
 
 void Crew::tick() {
   if (!epoch_) return;
-  if (epoch_->board) epoch_->board->note_tick();
   flush_lines();
   epoch_->gauges.tick(epoch_->board && epoch_->job.saves &&
                       epoch_->board->gate().holds(iteration()));

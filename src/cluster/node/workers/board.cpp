@@ -11,15 +11,11 @@
 #include "base/encoding.h"
 #include "base/errors.h"
 
-#include "cluster/protocol/timing.h"
-
 namespace tessel::node {
 namespace {
 
 constexpr std::uint64_t kRegionBytes = std::uint64_t{1} << 42;
 constexpr std::uint64_t kAddressesOffset = kRegionBytes;
-constexpr std::int64_t kTickNs = std::chrono::nanoseconds(protocol::kTickLength).count();
-constexpr std::int64_t kSleepNs = protocol::ticks::sleep * kTickNs;
 
 std::int64_t now_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
 
@@ -54,7 +50,7 @@ FileDescriptor make_file(int workers) {
 
 struct alignas(64) Board::Notices {
   std::atomic<std::uint64_t> saved;  // The word of a point.
-  std::atomic<std::int64_t> next_save, limit, gate_ns, logged_lines, tick_ns, attended_from_ns;
+  std::atomic<std::int64_t> next_save, limit, gate_ns, logged_lines;
   std::atomic<std::uint64_t> reception;  // Its offset in the file, where its length comes first.
   std::atomic<std::uint32_t> posts;
   std::atomic<bool> pinned, gate_closed, is_overdue, lanes_closed, copy_is_ready;
@@ -79,7 +75,6 @@ bool Board::Vitals::is_waiting() const { return now_ns() - last_waiting_ns < 300
 
 Board::Board(int workers, int ranks, bool pinned) : Board(make_file(workers), workers, ranks) {
   notices().pinned = pinned;
-  notices().tick_ns = now_ns();
 }
 
 Board::Board(FileDescriptor file, int workers, int ranks)
@@ -138,18 +133,6 @@ std::int64_t Board::close_gate() {
 
 std::chrono::steady_clock::time_point Board::gate_posted() const {
   return std::chrono::steady_clock::time_point(std::chrono::nanoseconds(notices().gate_ns));
-}
-
-void Board::note_tick() {
-  const std::int64_t now = now_ns();
-  if (now - notices().tick_ns > kSleepNs)
-    notices().attended_from_ns = now + protocol::ticks::second * kTickNs;
-  notices().tick_ns = now;
-}
-
-bool Board::is_attended() const {
-  const std::int64_t tick = notices().tick_ns;
-  return now_ns() - tick <= kSleepNs && tick >= notices().attended_from_ns;
 }
 
 int Board::lanes() const { return pinned() ? workers_ : std::min(workers_, 16); }

@@ -62,11 +62,6 @@ class Board {
   std::int64_t close_gate();
   std::chrono::steady_clock::time_point gate_posted() const;
 
-  /// A node that has slept, as on a frozen machine, may have missed the job's stop. So no iteration
-  /// begins until it has been awake for long enough to read its messages.
-  void note_tick();
-  bool is_attended() const;
-
   /// Worker w's parcels are served by the node's lane w modulo this; see copier.h.
   int lanes() const;
   void post_parcel(int worker, const Staged& staged);

@@ -143,7 +143,6 @@ void WorkerHost::end_iteration(std::int64_t iteration,
   meter_.end_iteration(seconds());
   printed_by_iteration_ = printed_;
   auto may_go_on = [&] {
-    if (!board_.is_attended()) return false;
     protocol::Gate gate = board_.gate();
     if (is_saving(gate)) return !gate.holds(iteration);
     meter_.note_saved(gate.saved, seconds(board_.gate_posted()));
