@@ -39,6 +39,12 @@ def test_a_job_goes_on_unless_break_has_left_its_loop(tessel, passes, goes_on):
     assert result.stdout == "20\n" and ("from the start" not in result.stderr) == goes_on
 
 
+def test_an_earlier_change_to_a_weight_that_a_break_tests_keeps_its_place(tessel):
+    tessel.write("tunable weight = 1\n" + COUNTING.format("iterate k in 0..passes { u += weight; if max(u) + weight > 99 * most { break } }"))
+    run(tessel)
+    assert run(tessel, "passes=4", "weight=10").stdout == run(tessel, "most=20").stdout == "22\n"
+
+
 @pytest.mark.parametrize("body, total", [
     ("iterate while max(u) < 90 { u += most }", 90),
     ("iterate k in 0..30 { u += 1 }\nif most > 9 { iterate k in 0..5 { u += 1 } }", 35),

@@ -55,7 +55,9 @@ void require_no_steered_result(const Request& request, const Json& earlier) {
   const Ledger ledger(request.job_folder);
   const job::Changes changes = life::changes_in(ledger.book());
   const life::Values latest = life::latest_values(earlier.at("parameters"), changes);
-  const auto is_limit = [&](const auto& one) { return request.limits.contains(one.first); };
+  const auto is_limit = [&](const auto& one) {
+    return request.limits.contains(one.first) && request.limits.at(one.first).is_in_a_head;
+  };
   const auto steered = std::ranges::find_if(changes, [&](const job::Change& change) {
     return change.applied.value_or(0) > 0 && !std::ranges::all_of(change.values, is_limit) &&
            !life::new_values(change.values, earlier.at("parameters")).empty();

@@ -213,6 +213,11 @@ class TakingUp {
     }
   }
 
+  bool is_held_limit(const std::string& name) const {
+    const auto limit = command_.limits.find(name);
+    return limit != command_.limits.end() && (limit->second.is_in_a_head || coming_.contains(name));
+  }
+
   /// Iterations are numbered otherwise once a limit has changed, so all limits hold from the start.
   /// On one machine all values do. But a job that goes back only to mend a trip repeats all before
   /// that trip as it was.
@@ -225,7 +230,7 @@ class TakingUp {
     records_.shorten_log(nothing);
     Values held = trip_start ? Values() : latest_values({}, changes_in(book_));
     if (!command_.is_on_one_machine)
-      std::erase_if(held, [&](const auto& one) { return !command_.limits.contains(one.first); });
+      std::erase_if(held, [&](const auto& one) { return !is_held_limit(one.first); });
     hold_from_the_start(book_, records_, held);
   }
 

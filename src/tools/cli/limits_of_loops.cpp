@@ -64,6 +64,20 @@ class Loops {
                                           [&](const Stmt& one) { return reads(one, variables); });
   }
 
+  bool any_head_follows(const Block& block, const Variables& tuned, Functions entered = {}) {
+    bool found = false;
+    for_each_statement(block, [&](const Stmt& stmt) {
+      if (found || !iterates(stmt)) return;
+      if (const auto* loop = std::get_if<Loop>(&stmt.node)) found = head_follows(*loop, tuned);
+      const auto* call = std::get_if<Call>(&stmt.node);
+      if (call == nullptr || !entered.insert(call->function).second) return;
+      found = any_head_follows(program_.functions[call->function].body,
+                               with_followers(*call, tuned), entered);
+      entered.erase(call->function);
+    });
+    return found;
+  }
+
   /// Adds the loops that are under way when the block's last iteration ends, and whose heads then
   /// see a change to the `tuned` variables. See compiler/lower/tunables.cpp.
   void find_open(const Block& block, const Variables& tuned, std::vector<const Stmt*>& open,
@@ -280,6 +294,7 @@ life::Limits limits_of_loops(const tree::Program& program) {
       }
     limit.is_plain = variable.type == Type::integer() && !own_loops.empty() &&
                      loops.only_bound_the_last(program.main, {id});
+    limit.is_in_a_head = loops.any_head_follows(program.main, {id});
     if (limit.is_plain) limit.preset = preset_of(program, id);
   }
   return limits;
