@@ -119,8 +119,8 @@ PLANTED = {
     ),
     "attaching without that news": (
         "clients.cpp",
-        "PrintedLines{.inputs = inputs_, .outputs = outputs()}",
-        "PrintedLines{.outputs = outputs()}",
+        "PrintedLines{.inputs = inputs_, .outputs",
+        "PrintedLines{.outputs",
         "input which is not listed",
     ),
     "a last word without that news": (
