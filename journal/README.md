@@ -192,5 +192,6 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Loosened fault tests](loosened-fault-tests.md) | Of eleven, most are put back or replaced, and each of the others has its reason |
 | [Searching 0.2.0, and its fixes](searching-0.2.0.md) | Checks of fixes found more bugs than the searches of the release did |
 | [Searching the restructured code](searching-the-restructured-code.md) | The searches were not dry, and checks of fixes again found more |
+| [A third search](a-third-search.md) | Three guesses at what a user means made most of the new bugs. The sanitizers found no race or bad address |
 | Leads about [the language](leads-about-the-language.md) and [stored jobs](leads-on-stored-jobs.md) | Each suspicion, with its verdict |
 | [Fuzzing the readers](fuzzing-the-readers.md) | Our own parsers, under ASan and UBSan |

@@ -29,11 +29,8 @@ So checks of fixes found more than the searches did, and about half of those fin
 ## Leads that nobody has followed
 - A record's spread reduction drops an `assert` in `combine` that the interpreter fails.
 - `lsqr` says `converged` with a singular preconditioner, or a transpose that is all zeros.
-- Tuples that are written over a named table keep its header, also above exchanged columns; over HDF5 records, they are not refused for a text field.
-- A computed integer that equals `_FillValue` becomes missing.
-- A soft link such as `latest` keeps the old values when its dataset is written.
 - `outputs.kept` keeps one more superseded output for each raised limit.
 - A kill inside `clean` leaves remnants that the next does not list.
 - `export` lists internal variables. A program that is given as text cannot import relative files.
-- A local array of 960 MB crashes under `ulimit -v`. A compiler's wrapper with `-flto` is called a bug in Tessel.
+- A compiler's wrapper with `-flto` is called a bug in Tessel.
 - `keep` tests for a kept build before it takes the lock, and so races with that build's removal.

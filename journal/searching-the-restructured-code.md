@@ -25,12 +25,10 @@ And the choice of storage under a tunable, which took three fixes.
 
 ## Leads that nobody has followed
 - `tessel stop` on a copy of a running job's directory stops the original. A transient failure of `srun` is called the user's mistake. `--ssh 'ssh -n'` waits without a word.
-- After an upgrade, a finished and steered job on one machine overwrites its result, with a notice. `export` takes an older save within the same iteration unasked.
+- `export` takes an older save within the same iteration unasked.
 - `export` of a backup whose scratch lies elsewhere now needs `--scratch`. A host runs its own kept build without testing the folders above it.
-- `--trap-nan` stops at `is_nan(median(e))`, and misses `inf + -inf` across members.
 - A resident `each` over a large sparse matrix ran out of memory. A vast `max(A * x[j] * x[i])` is refused for 8 TB.
-- A Hermitian `.mtx` mirrors with -0i. An updated HDF5 scalar gets the shape (1,). An output whose `scale_factor` was changed counts as intact.
-- Rounded or leading subtotals are read as rows, and units in capitals are refused. Updates are refused after two complementary row filters.
-- Under `ulimit -v`, a local array of 960 MB crashed before stacks were changed again.
+- Updates are refused after two complementary row filters.
 
 Two older leads are no bugs. A compiler's wrapper with `-flto` works. And `lsqr` cannot tell a transpose that is all zeros from a solved problem, for which there is `dot_product_test`.
+Nor are three more. A Hermitian `.mtx` mirrors with -0i, which is the conjugate. An output whose `scale_factor` its user changed counts as intact, so the change stays. And an integer that equals `_FillValue` is how a program marks a gap.

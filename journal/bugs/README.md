@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, the fix, what that cost, and the test. A review reproduced 238 at 7604032; the rest were found
 while those were fixed, or by trying to break the fixes. The open ones are also in the [known issues](../../README.md#known-issues).
 
-Later bugs have their files here too, but are not in these tables. [Two](../searching-0.2.0.md) [entries](../searching-the-restructured-code.md) tell how they were found.
+Later bugs have their files here too, but are not in these tables. [Three](../searching-0.2.0.md) [journal](../searching-the-restructured-code.md) [entries](../a-third-search.md) tell how they were found.
 
 ## Saves, and a job's life
 **Why the old tests missed them.** The fault tests killed, froze and cut machines in mid-run, and that held. They seldom touched the submitter, the job's
