@@ -8,7 +8,7 @@ Three testers, all models, searched bee01f0a for about 50 minutes each. Others t
 | A search | Clients and formats | 19 |
 | A search | The cluster and the operator's tools, mostly on machines that share no directory | 12 |
 | Two checks | Fixes of formats | 7 and 4 |
-| Two checks | Fixes of retries, reruns and tunables | 8 and 4 |
+| Three checks | Fixes of retries, reruns and tunables | 8, 4 and 4 |
 | Two checks | Fixes of the language, and of requeues | 5 and 9 |
 
 **What held.** Faults alone again changed no answer: 118 runs with 576 faults, and 210 random sequences of an operator's commands against a NumPy twin. So did sparse products, and keyed and ordered reductions, in 146 runs against NumPy.
@@ -36,3 +36,4 @@ Both ran on bee01f0a, on a machine with three to twelve times as many busy proce
 - One column of decimal commas, read as `[?, ?]`, gives two. A first row `A,,wt` is dropped as units if that column is empty below. A pandas index of floats becomes a column. A tuple exchanges named columns if the job also reads the table as a matrix.
 - `lbfgs` refuses a record with a border. A top-level `fn g(i) = m[i]` gives a false error of bounds.
 - Another option or build may replace a result that was steered by a tunable which counts as a limit.
+- A tolerance that is lowered for a while moves an earlier change of a weight for good. Removing a flag file that `exists` had found keeps a user's overwritten file from being put back.

@@ -20,4 +20,4 @@ To try the old checks, 16 seeds of `cleaned` weather and 16 of `preempted` ran o
 | 10 | `fences.pml` and the referee's rule for writers are gone | Replaced | They modelled fences, which no longer exist, and `publisher.pml` has both their rules. It still has one file and no HDF5 merge, but [the simulated histories](one-history.md) now run the real publisher |
 | 11 | Seed 50899649 passes without its fix | Replaced | A seed names a schedule only for one simulator. `AWokenCoordinatorListsNoMachines` scripts the case, and [was found to fail without the fix](checking-the-promises.md). It was seen to fail so again at d32bb35f |
 
-An independent reading of all that the fault tests have lost since 074b70fd found rows 4, 5 and 9 incomplete, and two excuses of the simulated histories too wide. The table shows them as they were then mended. That reader has not seen the arguments now given for 4 and 9.
+An independent reading of all that the fault tests have lost since 074b70fd found rows 4, 5 and 9 incomplete, and two excuses of the simulated histories too wide. The table shows them as they were then mended. A second reader upheld the arguments for 4 and 9. It noted that a restore which leaves the hidden count alone, as `cp backup/* out` does, passes for a removal, and that the histories' new excuse `is_in_doubt` is a little wider than it need be.

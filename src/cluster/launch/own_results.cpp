@@ -47,9 +47,22 @@ std::vector<job::Output> versions_of(const Ledger& ledger, const job::Summary& w
 Run last_run(const Ledger& ledger, const Json& description) {
   const job::Summary written = written_so_far(ledger);
   job::Inputs made = matches_added(ledger, written);
-  std::set<std::string> for_results;
-  for (const auto& [name, input] : ledger.inputs().read())
-    if (made.contains(name) && input.chosen.empty()) for_results.insert(input.dataset);
+  const job::Inputs inputs = ledger.inputs().read();
+  std::set<std::string> read, for_results;
+  for (const auto& [name, input] : inputs)
+    if (!made.empty() && input.kind != job::Input::Kind::listing)
+      read.insert(files::entry_of(input.path));
+  for (const auto& entry : inputs) {
+    const job::Input& listing = entry.second;
+    // A match may be a folder of inputs.
+    const auto was_read = [&](const std::string& match) {
+      const std::string path = files::entry_of(fs::path(listing.path) / match);
+      const auto inside = read.lower_bound(path + '/');
+      return read.contains(path) || (inside != read.end() && inside->starts_with(path + '/'));
+    };
+    if (made.contains(entry.first) && std::ranges::none_of(files::names_in(listing), was_read))
+      for_results.insert(listing.dataset);
+  }
   return {.terms = terms_of(description, node::relocation_in(*ledger.folder())),
           .replaced = ledger.finished_as() ? replaced_inputs(ledger, written) : job::Inputs(),
           .lengthened = lengthened_inputs(ledger),

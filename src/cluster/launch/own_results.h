@@ -31,7 +31,7 @@ class OwnResults {
     moved_on,  // One that its results rest on is gone, or one that it names has changed.
   };
   /// Stores the record, and returns the lists of files that the run is to begin with. A pattern
-  /// that matched nothing else is meant for the results, and so finds them unless the inputs are
+  /// that matched no input is meant for the results, and so finds them unless the inputs are
   /// the same. Any other may be too if they have moved on, so this then throws a Refusal.
   job::Inputs hand_on(const std::function<Inputs()>& compare_inputs);
 
@@ -45,7 +45,7 @@ class OwnResults {
     job::Inputs lengthened;           // As it left them.
     job::Inputs made;                 // For each pattern, the matches that only its writes added.
     std::vector<job::Output> writes;  // Those that its files may hold.
-    std::set<std::string> for_results;  // The patterns that had no other matches.
+    std::set<std::string> for_results;  // The patterns that matched no input.
     TESSEL_FIELDS(terms, replaced, lengthened, made, writes, for_results)
   };
 

@@ -229,11 +229,13 @@ bool PublishedLog::take_back(const std::string& path, const files::Leftover& lef
   if (!status_if_present(directory_of(path))) return false;  // Its user has taken the folder away.
   // Nothing could make the results of those inputs again, so they are only named.
   if (!has_lost_inputs_) has_lost_inputs_ = has_fewer_matches(Ledger(folder_));
-  if (*has_lost_inputs_) return false;
+  // But a changed job may read the user's file that such a result replaced.
+  const bool needs_old_file = !leftover.may_recur && !leftover.old_name.empty();
+  if (*has_lost_inputs_ && !needs_old_file) return false;
   std::optional<files::Turn> turn;  // Another job may be adding to it.
   if (leftover.has_datasets()) turn.emplace(files::target_of(path));
   Attic attic(folder_);
-  return life::SavedOutputs::take_back(attic, path, leftover, sets_aside);
+  return life::SavedOutputs::take_back(attic, path, leftover, sets_aside || *has_lost_inputs_);
 }
 
 std::set<files::Version> PublishedLog::earlier_versions() {
