@@ -21,6 +21,10 @@ Three testers, all models, searched bee01f0a for about 50 minutes each. Others t
 | Whether a call that is given a field's index means one field or all | Each new condition moved the wrong answer to another spelling. Two attempts were undone |
 | What a doubtful line of a table is | Each new doubt refused an ordinary file, and narrowing it brought back a part of the misreading |
 
+## The promise check
+300 fresh seeds from 610000 on ran at e056f17f, none of them at 1,000 processes. One was flagged, 610126: a second command never ended. It was started 28 ms before the program's planned error.
+So it resumed a failed job, as it should, and waited for machines that nobody joined again. We read that from its record, and did not repeat it.
+
 ## Sanitizers
 Both ran on bee01f0a, on a machine with three to twelve times as many busy processes as cores.
 

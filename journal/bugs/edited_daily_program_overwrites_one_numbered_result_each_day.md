@@ -6,8 +6,8 @@
 
 **Cause.** The older results then passed for the user's files, so `glob` passed over the newest.
 
-**Fix.** A pattern is meant for results if the run read none of its matches.
+**Fix.** A pattern is meant for results if the run read other files, and none of its matches. At first we left out "other files", and CI found a program that then counted its own output.
 
-**Cost.** A program that only counts its user's files counts its own result too, once an input has changed.
+**Cost.** A program that reads some files, and only counts others of its user's, counts its own result too, once an input has changed.
 
 **Test.** `test_an_edited_program_still_counts_its_earlier_results` in `tests/launch/test_daily_runs.py`.

@@ -53,6 +53,7 @@ Run last_run(const Ledger& ledger, const Json& description) {
     if (!made.empty() && input.kind != job::Input::Kind::listing)
       read.insert(files::entry_of(input.path));
   for (const auto& entry : inputs) {
+    if (!made.contains(entry.first)) continue;
     const job::Input& listing = entry.second;
     // A match may be a folder of inputs.
     const auto was_read = [&](const std::string& match) {
@@ -60,8 +61,10 @@ Run last_run(const Ledger& ledger, const Json& description) {
       const auto inside = read.lower_bound(path + '/');
       return read.contains(path) || (inside != read.end() && inside->starts_with(path + '/'));
     };
-    if (made.contains(entry.first) && std::ranges::none_of(files::names_in(listing), was_read))
-      for_results.insert(listing.dataset);
+    // If a run reads no file, the names themselves are its inputs.
+    const bool has_inputs = read.empty() ? !listing.chosen.empty()
+                                         : std::ranges::any_of(files::names_in(listing), was_read);
+    if (!has_inputs) for_results.insert(listing.dataset);
   }
   return {.terms = terms_of(description, node::relocation_in(*ledger.folder())),
           .replaced = ledger.finished_as() ? replaced_inputs(ledger, written) : job::Inputs(),
