@@ -1,4 +1,4 @@
-# An earlier raise of a limit in a `let` is lost when a job starts over (open)
+# An earlier raise of a limit in a `let` was lost when a job started over
 
 **Found by.** A check of [a fix](steered_weight_that_a_break_tests_loses_its_history.md).
 
@@ -6,6 +6,9 @@
 
 **Cause.** `is_in_a_head` does not follow a `let`. So the change keeps its iteration, which now comes after the loop.
 
-**Fix.** Not tried.
+**Fix.** A tunable also holds from the start if nothing comes of it, or of any value named after it, but the ends of loops and printed lines (`only_ends_loops`). That covers an argument and a `break` too.
+To follow every `let` into a loop's head would have been shorter. But a weight that also sets a count would then [lose its history](steered_weight_that_a_break_tests_loses_its_history.md). Such a one [still keeps its iteration](shorter_run_from_the_start_moves_a_weights_change.md).
 
-**Test.** Expected to fail: `test_a_raised_limit_in_a_let_outlasts_a_run_from_the_start` in `tests/launch/test_daily_runs.py`.
+**Cost.** None.
+
+**Test.** `test_a_raised_limit_outlasts_a_run_from_the_start` in `tests/launch/test_steered_histories.py`.

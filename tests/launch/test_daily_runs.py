@@ -47,15 +47,3 @@ def test_a_run_on_an_empty_folder_changes_no_later_one(tessel, tmp_path):
     for shot, total in enumerate(["1\n", "11\n"]):
         np.save(tmp_path / f"s{shot}", [10.0**shot])
         assert run(tessel) == total
-
-
-@is_open("earlier_raise_of_a_limit_in_a_let_is_lost_when_a_job_starts_over")
-def test_a_raised_limit_in_a_let_outlasts_a_run_from_the_start(tessel):
-    tessel.write("""tunable warm = 50, passes = 2, most = 3
-        var u, v: [0..9] int
-        iterate k in 0..warm { v += 1 }
-        for p in 0..passes { let m = most; iterate k in 0..m { u += 1 } }
-        print max(v), max(u)""")
-    run(tessel, *SIMULATED)
-    run(tessel, *SIMULATED, "--set=passes=4", "--set=most=10")
-    assert run(tessel, *SIMULATED, "--set=warm=20") in ("20 26\n", "20 40\n")

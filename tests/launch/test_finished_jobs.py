@@ -347,9 +347,9 @@ def test_so_does_any_value_once_the_restart_point_is_removed(held):
 
 def test_a_requeued_script_repeats_no_stage_and_drops_none(tessel):
     tessel.write("tunable gain = 0\nvar u: [0..9] int\niterate k in 0..3 { u += 1 }\nprint gain * max(u)")
-    for requeues, gain, printed_gain in (0, 1, 1), (0, 2, 2), (1, 1, 2), (1, 2, 2), (1, 1, 1):
+    for requeues, gain, lines in (0, 1, "3\n"), (0, 2, "6\n"), (1, 1, ""), (1, 2, "6\n"), (1, 1, "3\n"):
         slurm = {"SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": str(requeues)}
-        assert run(tessel, *SIMULATED, f"--set=gain={gain}", env=slurm).stdout == f"{3 * printed_gain}\n"
+        assert run(tessel, *SIMULATED, f"--set=gain={gain}", env=slurm, status=0 if lines else 75).stdout == lines
 
 
 @on_one_and_on_two

@@ -27,12 +27,49 @@ bool names_machines(const std::string& word) {
   return option == "--hosts" || option == "--machines" || option == "--simulate-machines";
 }
 
-// An empty file `SLURM_JOB.VALUES.N.REQUEUES` in this folder says that the Slurm job, after so many
+// A file `SLURM_JOB.VALUES.N.REQUEUES` in this folder says that the Slurm job, after so many
 // requeues, has given a command with those values for the Nth time since the last.
 constexpr char kBatchValues[] = "batch-values";
 
-/// Each note holds these, to tell which run its command belonged to.
-std::string first_values_in(const Json& job) { return job.at("parameters").dump(); }
+struct Note {
+  std::string name;
+  std::size_t order = 0;
+  life::Values values;      // All that had been set once the command had made its change.
+  bool has_joined = false;  // It steered a running job, whose command then had its values too.
+};
+
+/// In the order in which they were made.
+std::vector<Note> notes_of(const std::string& batch_job, const Ledger& ledger) {
+  std::vector<Note> notes;
+  const std::optional<OwnFolder> folder = ledger.folder()->find_folder(kBatchValues);
+  if (!folder) return notes;
+  for (const std::string& name : folder->names()) {
+    if (!name.starts_with(batch_job + ".")) continue;
+    const Json note = Json::parse(folder->read(name).value_or(""), nullptr, false);
+    notes.push_back(note.is_object()
+                        ? Note{name, note.at("order"), note.at("values"), note.at("joined")}
+                        : Note{name});
+  }
+  std::ranges::sort(notes, {}, &Note::order);
+  return notes;
+}
+
+life::Values latest_values_in(const Json& job, const Ledger& ledger) {
+  return life::latest_values(job.at("parameters"), life::changes_in(ledger.book()));
+}
+
+/// For a command whose script went on to other values. Whether that uses each command's result or
+/// only the last cannot be told, so the command must not end well with `values` that it never had.
+void require_own_values(const Request& request, const Note& own, const life::Values& values) {
+  life::Values others = life::new_values(values, own.values);
+  std::erase_if(others, [&](const auto& one) { return !request.tunables.contains(one.first); });
+  if (others.empty()) return;
+  throw Refusal(fmt::format(
+      "the job was requeued, and a later command of its script has changed {} to {}, so this one "
+      "cannot give its own result. Give that command to go on. Have the script skip the commands "
+      "that have finished, or give each its own --job",
+      request.job_directory.string(), life::describe_values(others)));
+}
 
 }  // namespace
 
@@ -57,39 +94,33 @@ void keep_changes_if_requeued(Request& request) {
   const std::optional<Ledger> ledger = Ledger::is_in(request.job_directory)
                                            ? std::optional(Ledger::find(request.job_directory))
                                            : std::nullopt;
-  const std::optional<OwnFolder> folder =
-      ledger ? ledger->folder()->find_folder(kBatchValues) : std::nullopt;
-  const std::vector<std::string> notes = folder ? folder->names() : std::vector<std::string>();
+  const std::vector<Note> notes = ledger ? notes_of(batch_job, *ledger) : std::vector<Note>();
+  const std::string alike =
+      fmt::format("{}.{:016x}.", batch_job, hash_text(encoding::encode(request.tuned)));
   std::string command;
-  for (int nth = 1; command.empty() || std::ranges::count(notes, command + requeues) > 0; ++nth)
-    command =
-        fmt::format("{}.{:016x}.{}.", batch_job, hash_text(encoding::encode(request.tuned)), nth);
+  for (int nth = 1;
+       command.empty() || std::ranges::count(notes, command + requeues, &Note::name) > 0; ++nth)
+    command = fmt::format("{}{}.", alike, nth);
   request.batch_note = command + requeues;
 
   const std::optional<Json> job = ledger ? ledger->description() : std::nullopt;
-  if (!job || std::ranges::none_of(
-                  notes, [&](const std::string& note) { return note.starts_with(command); }))
-    return;
+  const auto own = std::find_if(notes.rbegin(), notes.rend(),
+                                [&](const Note& note) { return note.name.starts_with(command); });
+  if (!job || own == notes.rend()) return;
+  const auto later = std::find_if(notes.rbegin(), own, [&](const Note& note) {
+    return !note.has_joined && !note.name.starts_with(alike) && note.values != own->values;
+  });
+  // The script has got past that one since its requeue, so this is a further stage.
+  if (later != own && later->name.ends_with("." + requeues)) return;
+
   // A script may also try one value after another. Those commands do not go on with the same job.
-  if (job->at("output") != request.job.output_directory ||
-      (!job->value("checkpoints", false) && !RestartPoints::is_one_in(*ledger->folder())))
-    return;
-  // On one machine a later command may have begun a run of its own, from other first values.
-  const bool has_other_commands = std::ranges::any_of(notes, [&](const std::string& note) {
-    return note.starts_with(fmt::format("{}.", batch_job)) && !note.starts_with(command);
-  });
-  const bool is_its_run = std::ranges::any_of(notes, [&](const std::string& note) {
-    return note.starts_with(command) &&
-           read_or_nothing(folder->path(note)) == first_values_in(*job);
-  });
-  if (has_other_commands && !is_its_run && !job->value("checkpoints", false)) {
-    throw Refusal(fmt::format(
-        "the job was requeued, and {} now holds the unfinished run of a later command. Give that "
-        "command to finish it. To try several values in one script, give each its own --job",
-        request.job_directory.string()));
-  }
-  const life::Values latest =
-      life::latest_values(job->at("parameters"), life::changes_in(ledger->book()));
+  const bool goes_on =
+      job->at("output") == request.job.output_directory &&
+      (job->value("checkpoints", false) || RestartPoints::is_one_in(*ledger->folder()));
+  const life::Values latest = latest_values_in(*job, *ledger);
+  const job::Change asked{goes_on ? life::Values() : request.tuned};
+  if (later != own) require_own_values(request, *own, life::latest_values(latest, {&asked, 1}));
+  if (!goes_on) return;
   for (const auto& value : life::new_values(request.tuned, latest)) {
     request.tuned.erase(value.first);
     Display(request).say(fmt::format(
@@ -98,11 +129,15 @@ void keep_changes_if_requeued(Request& request) {
   }
 }
 
-void note_batch_values(const Request& request) {
+void note_batch_values(const Request& request, bool has_joined) {
   if (request.batch_note.empty()) return;
-  const std::optional<Json> job = Ledger(request.job_folder).description();
-  request.job_folder->make_folder(kBatchValues)
-      .replace(request.batch_note, job ? first_values_in(*job) : "");
+  const Ledger ledger(request.job_folder);
+  const std::optional<Json> job = ledger.description();
+  const OwnFolder folder = request.job_folder->make_folder(kBatchValues);
+  const Json note = {{"order", folder.names().size()},
+                     {"joined", has_joined},
+                     {"values", job ? latest_values_in(*job, ledger) : life::Values()}};
+  if (!folder.has(request.batch_note)) folder.replace(request.batch_note, note.dump());
   request.job_folder->sync();
 }
 

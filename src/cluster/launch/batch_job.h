@@ -12,10 +12,10 @@ bool join_batch_job(Request& request);
 
 /// A requeued command repeats the values with which it was submitted. This takes out of the request
 /// those of a command that the same Slurm job gave before its requeue, so that they undo no later
-/// change.
+/// change. Throws a Refusal if it would give the result of a later command of the same script.
 void keep_changes_if_requeued(Request& request);
 
 /// Notes that this Slurm job has given the request's values. Expects them to be in the directory.
-void note_batch_values(const Request& request);
+void note_batch_values(const Request& request, bool has_joined);
 
 }  // namespace tessel::launch

@@ -50,17 +50,20 @@ OwnResults::Inputs compare_inputs(const Request& request, const Json& earlier) {
 }
 
 /// A run from the start has the last values throughout, and so would put another result in place of
-/// one that came of a change. A loop's limit gives the same either way.
+/// one that came of a change. Only a raised limit gives the same either way.
 void require_no_steered_result(const Request& request, const Json& earlier) {
   const Ledger ledger(request.job_folder);
   const job::Changes changes = life::changes_in(ledger.book());
-  const life::Values latest = life::latest_values(earlier.at("parameters"), changes);
-  const auto is_limit = [&](const auto& one) {
-    return request.limits.contains(one.first) && request.limits.at(one.first).is_in_a_head;
-  };
+  const life::Values first = earlier.at("parameters");
+  const life::Values latest = life::latest_values(first, changes);
   const auto steered = std::ranges::find_if(changes, [&](const job::Change& change) {
-    return change.applied.value_or(0) > 0 && !std::ranges::all_of(change.values, is_limit) &&
-           !life::new_values(change.values, earlier.at("parameters")).empty();
+    const std::span before(changes.data(), &change);
+    const auto is_raise = [&](const auto& one) {
+      return life::is_raised_limit(request.limits, first, before, one.first, one.second);
+    };
+    return change.applied.value_or(0) > 0 &&
+           !std::ranges::all_of(life::new_values(change.values, life::latest_values(first, before)),
+                                is_raise);
   });
   if (steered == changes.end() || !life::new_values(request.wishes(), latest).empty() ||
       places_in(earlier) != places_in(describe(request)) || !has_same_inputs(request))

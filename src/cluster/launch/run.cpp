@@ -213,7 +213,7 @@ class Visit {
     if (request_.tunables.empty() || viewer_) return;
     const life::Values values =
         life::ask_for(ledger_.book(), request_.job.parameters, request_.wishes());
-    note_batch_values(request_);
+    note_batch_values(request_, has_attached_);
     request_.has_tuned = true;
     if (request_.saves()) awaited_changes_ = std::ssize(life::changes_in(ledger_.book()));
     if (!values.empty()) Display(request_).say("changing to " + life::describe_values(values));
@@ -307,7 +307,7 @@ class Visit {
     may_end_early_ = verdict.may_end_early;
     if (may_end_early_) shown_bytes_ = 0;
     if (verdict.course != life::Course::show_log) return true;
-    note_batch_values(request_);
+    note_batch_values(request_, has_attached_);
     // The last run may have died before it could do this.
     if (request_.keeps_points())
       RestartPoints::retire(request_);

@@ -94,7 +94,8 @@ class TakingUp {
       if (has_had_throughout(name, value)) continue;
       if (is_spent(name))
         return fmt::format("the loop that `{}` ends cannot be entered again", name);
-      if (command_.is_on_one_machine && !is_raised_limit(name, value))
+      if (command_.is_on_one_machine &&
+          !is_raised_limit(command_.limits, first_, changes_, name, value))
         return fmt::format("`{}` has another value", name);
     }
     return std::nullopt;
@@ -132,19 +133,6 @@ class TakingUp {
     };
     return first_.contains(name) && first_.at(name) == value &&
            std::ranges::all_of(changes_, agrees);
-  }
-
-  bool is_raised_limit(const std::string& name, const std::string& value) const {
-    const auto limit = command_.limits.find(name);
-    if (limit == command_.limits.end() || !limit->second.is_plain) return false;
-    const auto number = [&](const std::string& text) {
-      return from_bytes<std::int64_t>(parse_value(name, Type::integer(), text).data());
-    };
-    std::optional<std::int64_t> old =
-        first_.contains(name) ? number(first_.at(name)) : limit->second.preset;
-    for (const job::Change& change : changes_)
-      if (change.applied && change.values.contains(name)) old = number(change.values.at(name));
-    return old && number(value) >= *old;
   }
 
   void begin_anew(Course course, const std::vector<job::Output>& standing) {
@@ -215,7 +203,7 @@ class TakingUp {
 
   bool is_held_limit(const std::string& name) const {
     const auto limit = command_.limits.find(name);
-    return limit != command_.limits.end() && (limit->second.is_in_a_head || coming_.contains(name));
+    return limit != command_.limits.end() && (!limit->second.is_a_weight || coming_.contains(name));
   }
 
   /// Iterations are numbered otherwise once a limit has changed, so all limits hold from the start.
@@ -259,6 +247,21 @@ Results Results::of(const std::vector<job::Output>& writes, const std::vector<jo
   std::erase_if(results.standing,
                 [&](const job::Output& write) { return numbers.contains(write.number); });
   return results;
+}
+
+bool is_raised_limit(const Limits& limits, const Values& first,
+                     std::span<const job::Change> changes, const std::string& name,
+                     const std::string& value) {
+  const auto limit = limits.find(name);
+  if (limit == limits.end() || !limit->second.is_plain) return false;
+  const auto number = [&](const std::string& text) {
+    return from_bytes<std::int64_t>(parse_value(name, Type::integer(), text).data());
+  };
+  std::optional<std::int64_t> old =
+      first.contains(name) ? number(first.at(name)) : limit->second.preset;
+  for (const job::Change& change : changes)
+    if (change.applied && change.values.contains(name)) old = number(change.values.at(name));
+  return old && number(value) >= *old;
 }
 
 Verdict take_up(const Book& book, Records& records, const Command& command) {

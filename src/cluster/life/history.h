@@ -27,6 +27,11 @@ struct Results {
                     std::int64_t iterations);
 };
 
+/// Whether the value, after those changes, gives the same as if the job had begun with it.
+bool is_raised_limit(const Limits& limits, const Values& first,
+                     std::span<const job::Change> changes, const std::string& name,
+                     const std::string& value);
+
 enum class Course {
   resume,  // The job has not finished. The others are for one that has.
   show_log,

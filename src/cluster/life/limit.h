@@ -17,8 +17,8 @@ struct Limit {
   /// Raising it changes none of the iterations that the job has made.
   bool is_plain = false;
   std::optional<std::int64_t> preset;  // Its default, if that is a plain number.
-  /// Some loop's head names it. If not, it may be a mere weight in what a loop tests.
-  bool is_in_a_head = true;
+  /// No loop's head names it, and it does more than end loops.
+  bool is_a_weight = false;
 };
 
 using Limits = std::map<std::string, Limit>;

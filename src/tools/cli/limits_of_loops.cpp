@@ -1,6 +1,7 @@
 #include "tools/cli/limits_of_loops.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "base/types/values.h"
@@ -78,6 +79,25 @@ class Loops {
     return found;
   }
 
+  /// Whether nothing comes of it, or of the values that are named after it, but the ends of loops
+  /// and printed lines.
+  bool only_ends_loops(VariableId tunable) const {
+    const Variables copies = copies_of(tunable);
+    bool has_other_use = false;
+    for_each_own_statement([&](const Stmt& stmt) {
+      if (const auto* call = std::get_if<Call>(&stmt.node)) {
+        const Function& function = program_.functions[call->function];
+        for (std::size_t i = 0; i < call->values.size() && is_library(function.span); ++i) {
+          const std::string& name = program_.variables[function.parameters[i]].name;
+          has_other_use |= name != "limit" && name != "tolerance" && reads(call->values[i], copies);
+        }
+      } else if (!std::holds_alternative<Loop>(stmt.node) && !stores_nothing(stmt)) {
+        for_each_expression(stmt, [&](const Expr& expr) { has_other_use |= reads(expr, copies); });
+      }
+    });
+    return !has_other_use;
+  }
+
   /// Adds the loops that are under way when the block's last iteration ends, and whose heads then
   /// see a change to the `tuned` variables. See compiler/lower/tunables.cpp.
   void find_open(const Block& block, const Variables& tuned, std::vector<const Stmt*>& open,
@@ -115,6 +135,40 @@ class Loops {
   }
 
  private:
+  void for_each_own_statement(const std::function<void(const Stmt&)>& visit) const {
+    for_each_statement(program_.main, visit);
+    for (const Function& function : program_.functions)
+      if (!is_library(function.span)) for_each_statement(function.body, visit);
+  }
+
+  /// The tunable, and all variables and parameters whose first values are computed from it.
+  Variables copies_of(VariableId tunable) const {
+    Variables copies{tunable};
+    for (std::size_t known = 0; known < copies.size();) {
+      known = copies.size();
+      for_each_own_statement([&](const Stmt& stmt) {
+        const auto* declare = std::get_if<Declare>(&stmt.node);
+        if (declare != nullptr && reads(stmt, copies)) copies.insert(declare->variable);
+        const auto* call = std::get_if<Call>(&stmt.node);
+        if (call == nullptr || is_library(program_.functions[call->function].span)) return;
+        for (std::size_t i = 0; i < call->values.size(); ++i)
+          if (reads(call->values[i], copies))
+            copies.insert(program_.functions[call->function].parameters[i]);
+        if (call->result && reads(stmt, copies)) copies.insert(*call->result);
+      });
+    }
+    return copies;
+  }
+
+  /// It only names values, prints, or leaves its loop.
+  static bool stores_nothing(const Stmt& stmt) {
+    if (const auto* branch = std::get_if<If>(&stmt.node))
+      return std::ranges::all_of(branch->then, stores_nothing) &&
+             std::ranges::all_of(branch->otherwise, stores_nothing);
+    return std::holds_alternative<Declare>(stmt.node) || std::holds_alternative<Break>(stmt.node) ||
+           std::holds_alternative<Print>(stmt.node) || std::holds_alternative<Fail>(stmt.node);
+  }
+
   bool only_bound_the_last(const Call& call, const Variables& tuned) {
     const Function& function = program_.functions[call.function];
     const Variables inner = with_followers(call, tuned);
@@ -294,7 +348,7 @@ life::Limits limits_of_loops(const tree::Program& program) {
       }
     limit.is_plain = variable.type == Type::integer() && !own_loops.empty() &&
                      loops.only_bound_the_last(program.main, {id});
-    limit.is_in_a_head = loops.any_head_follows(program.main, {id});
+    limit.is_a_weight = !loops.any_head_follows(program.main, {id}) && !loops.only_ends_loops(id);
     if (limit.is_plain) limit.preset = preset_of(program, id);
   }
   return limits;
