@@ -6,7 +6,7 @@
 
 **Cause.** That fix doubted any header that starts with a space and is a name short.
 
-**Fix.** The rows must also have single spaces, and count from 0 if the header has a capital. That [left a case open](pandas_row_numbers_below_capital_names_become_a_column.md).
+**Fix.** The rows must also have single spaces, and count from 0 if the header has a capital. That [missed a case](pandas_row_numbers_below_capital_names_become_a_column.md).
 
 **Cost.** None.
 

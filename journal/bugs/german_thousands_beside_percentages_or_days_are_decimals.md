@@ -6,7 +6,7 @@
 
 **Cause.** A percentage did not count as a decimal comma, and a day counted as a decimal point.
 
-**Fix.** The first now counts, and a day with a leading zero does not. [Other days and ordinals still do](german_thousands_beside_ordinals_are_decimals.md).
+**Fix.** The first now counts, and a day with a leading zero does not. [Other days and ordinals were mended later](german_thousands_beside_ordinals_are_decimals.md).
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-# Between tabs, rows with `#` after an empty first column are dropped (open)
+# Between tabs, rows with `#` after an empty first column are dropped
 
 **Found by.** A check of a fix.
 
@@ -6,8 +6,8 @@
 
 **Cause.** [The doubt](tsv_row_with_an_empty_first_cell_and_a_hash_is_dropped.md) needs an unmarked row with a first cell.
 
-**Fix.** **Not fixed.** Reading all such lines as rows was tried, and counted indented comments. Raising the doubt also where no row is left should mend it.
+**Fix.** Such a line is in doubt unless the table is plainly indented: it has other rows, and neither they nor its header have a first cell. Reading all such lines as rows was tried first, and counted indented comments.
 
-**Cost.** None.
+**Cost.** A row that is struck out after a named, empty column needs `comments=skip`.
 
-**Test.** An expected failure in `tests/files/test_open_doubts.py`.
+**Test.** `tests/files/test_table_lines.py`: "hashes after an empty column", and the three cases below it.

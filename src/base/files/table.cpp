@@ -172,8 +172,7 @@ class Table : public BufferedSource {
       return;
     }
     if (!may_be_thousands(cell)) return;
-    const bool may_use_commas =
-        layout_.separator == ';' || (layout_.others_have_commas && !layout_.others_have_points);
+    const bool may_use_commas = layout_.separator == ';' || layout_.others_favour_commas;
     const bool is_comma = cell[cell.size() - 4] == ',';
     if (is_comma ? layout_.has_commas && !layout_.has_points
                  : !layout_.has_commas && (layout_.has_points || !may_use_commas))

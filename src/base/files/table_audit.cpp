@@ -84,7 +84,9 @@ class MarkedRows {
 
   void finish(const TableLayout& layout) const {
     LineNumber line = has_rows_ && surplus_ <= 0 ? 0 : any_;
-    if (has_first_cells_) keep_first(line, first_after_a_tab_);
+    const bool is_indented =
+        has_rows_ && !has_first_cells_ && (layout.names.empty() || layout.names[0].empty());
+    if (!is_indented) keep_first(line, first_after_a_tab_);
     for (int initial = 0; initial < kInitials; ++initial)
       if (!has_row_with_[initial]) keep_first(line, first_with_[initial]);
     if (line != 0 && !layout.stated.has_comments)
@@ -209,6 +211,38 @@ class ExtraCells {
   std::set<std::string> labels_;
 };
 
+/// Which decimal mark the cells of all the columns speak for. A mark may also make a list, `1,2`,
+/// an item's number, `1.1`, or a day, `13.04`, so a cell such as `0,5` outweighs those.
+class DecimalMarks {
+ public:
+  void see_row(std::string_view row, const Cells& cells) {
+    if (point_ == Sign::sure || row.find_first_of(",.") == kNone) return;
+    for (std::string_view cell : cells) {
+      cell = cell.substr(0, cell.find_last_not_of("% ") + 1);
+      const std::size_t mark = cell.find_first_of(",.");
+      if (mark == kNone || !starts_as_number(cell)) continue;
+      Sign& best = cell[mark] == ',' ? comma_ : point_;
+      if (const Sign sign = sign_in(cell, mark); sign > best && is_number(cell)) best = sign;
+    }
+  }
+
+  [[nodiscard]] bool favour_commas() const { return comma_ > point_; }
+
+ private:
+  enum class Sign { none, weak, sure };
+
+  static Sign sign_in(std::string_view cell, std::size_t mark) {
+    const bool is_ordinal_or_day = cell.ends_with('.') || (cell[0] == '0' && cell.find('.') == 2);
+    if (is_ordinal_or_day || may_be_thousands(cell)) return Sign::none;
+    const bool may_be_two_counts =
+        mark > 0 && cell.substr(0, mark) != "0" && cell.find_first_not_of("0123456789,.") == kNone;
+    const bool is_short = mark <= 2 && cell.size() <= mark + 3;
+    return may_be_two_counts && (cell[mark] == ',' || is_short) ? Sign::weak : Sign::sure;
+  }
+
+  Sign comma_ = Sign::none, point_ = Sign::none;
+};
+
 class Audit {
  public:
   explicit Audit(TableLayout& layout) : layout_(layout), other_headers_(layout) {}
@@ -237,6 +271,7 @@ class Audit {
     extra_cells_.finish(layout_);
     totals_.finish(contents, layout_, first_row_);
     empty_rows_.finish(layout_, first_row_);
+    layout_.others_favour_commas = decimal_marks_.favour_commas();
     if (!layout_.is_width_settled) --layout_.width;
   }
 
@@ -301,15 +336,7 @@ class Audit {
   /// A number such as 0,5 or 12.25 shows which mark is the decimal one.
   void note_decimals(std::string_view row) {
     const bool has_comma = row.find(',') != kNone;
-    if (layout_.separator != ',' && !layout_.others_have_points &&
-        ((has_comma && !layout_.others_have_commas) || row.find('.') != kNone)) {
-      for (const std::string_view cell : cells_) {
-        const bool is_a_day = cell.starts_with('0') && cell.find('.') == 2;  // As 03.04 is.
-        if (starts_as_number(cell) && !is_a_day)
-          note_mark(cell.substr(0, cell.find_last_not_of("% ") + 1), layout_.others_have_commas,
-                    layout_.others_have_points);
-      }
-    }
+    if (layout_.separator != ',') decimal_marks_.see_row(row, cells_);
     const bool doubts_points = layout_.separator != ',' && !layout_.has_points;
     if ((!has_comma || layout_.has_commas) && !(doubts_points && row.find('.') != kNone)) return;
     for (const Column& column : layout_.columns)
@@ -328,6 +355,7 @@ class Audit {
   OtherHeaders other_headers_;
   Totals totals_;
   ExtraCells extra_cells_;
+  DecimalMarks decimal_marks_;
 
   std::pair<std::string, LineNumber> lone_title_;
   std::string first_text_;

@@ -50,8 +50,8 @@ struct TableLayout {
   std::set<std::string, std::less<>> titles;  // Other lines above the rows that may come again.
   std::vector<Held> held;
   char separator = ' ';
-  bool has_commas = false, has_points = false;                  // As decimal marks.
-  bool others_have_commas = false, others_have_points = false;  // In any column.
+  bool has_commas = false, has_points = false;  // As decimal marks.
+  bool others_favour_commas = false;            // By all the columns, read or not.
   std::size_t width = 0;
   bool is_width_settled = false;  // Otherwise a last column that is always empty is none.
   std::int64_t rows = 0, rows_left_out = 0;  // Those that are chosen, and the others.

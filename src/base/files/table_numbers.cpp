@@ -141,6 +141,15 @@ bool is_bare_integer(std::string_view cell) {
   return !cell.empty() && cell.find_first_not_of("-0123456789") == kNone;
 }
 
+/// Such as `Annual means`, and unlike `Vp Vs` or `depth vp`.
+bool is_a_phrase(const Cells& words) {
+  const auto has_capital = [](std::string_view word) {
+    return !word.empty() && std::isupper(static_cast<unsigned char>(word[0])) != 0;
+  };
+  return words.size() > 1 && has_capital(words[0]) &&
+         (std::ranges::count_if(words, has_capital) == 1 || is_sentence(words));
+}
+
 /// pandas and R leave the column of the rows' names or numbers without a name. R may give it no
 /// cell either. Such a header is told from a title by quotes, by its separators, as V1 V2, or by
 /// the space that follows pandas's empty name.
@@ -159,11 +168,10 @@ void expect_no_row_names(TopLines& top, std::size_t index, const TableLayout& la
   };
   const bool is_list = named > 1 && layout.separator != ' ' &&
                        above.find(std::string{layout.separator, ' '}) == kNone;
-  // Fortran starts a title with a space too, but that has a capital, or its rows are lined up.
-  const bool lacks_first_name =
-      layout.separator == ' ' && above.find_first_not_of(' ') == 1 && row.find("  ") == kNone &&
-      is_bare_integer(row.substr(0, row.find(' '))) &&
-      (row.starts_with("0 ") || std::isupper(static_cast<unsigned char>(above[1])) == 0);
+  // Fortran starts a title with a space too, but that reads as a phrase, or its rows are lined up.
+  const bool lacks_first_name = layout.separator == ' ' && above.find_first_not_of(' ') == 1 &&
+                                !row.starts_with(' ') && row.find("  ") == kNone &&
+                                (row.starts_with("0 ") || !is_a_phrase(names));
   if (names[0].empty() || lacks_first_name || names[0] == "V1" || is_quoted ||
       (is_list && !names.back().empty() && std::ranges::any_of(rows, ends_in_a_value)))
     throw Malformed(fmt::format(
