@@ -7,6 +7,7 @@
 **Cause.** A new variable gets its dimensions when it is merged, and `grown_shape` foresees growth only for those of the old file.
 
 **Fix.** [The change that made this common](new_netcdf_variable_misses_an_unlimited_dimension.md) was undone. **It is open** where two dimensions have one length, since Tessel must then choose them. `grown_shape` would have to repeat that choice, in the order of the writes; that was not tried.
+Never choosing an unlimited dimension was built, and mends this case. But every new variable on a square grid then loses `time`, which is far more common, so it was not kept.
 
 **Cost.** None.
 

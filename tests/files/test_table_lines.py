@@ -134,6 +134,7 @@ NAMED = {
     "thousands beside items and days": ("no\tday\tt\tx\n1.1\t13.04\t1,5\t980\n1.2\t14.04\t0,75\t1.250\n", "x", ":decimal=point"),
     "a list beside short decimals": ("t\tchannels\tw\n2.250\t3\t2.5\n1.500\t1,2\t1\n", "t", [2.25, 1.5]),
     "a list from 0 beside sure decimals": ("t\tchannels\tw\n2.250\t0,1\t1\n1.500\t2\t-2.5\n", "t", [2.25, 1.5]),
+    "a first row whose remark is a unit": ("station,t,w\nA,,wt\nB,1.5,\nC,2,\n", "t", "empty_rows=nan"),
     "three decimals beside a list": ("channels\tx\n1,2\t0.980\n1,3\t1.250\n", "x", [0.98, 1.25]),
     "pandas's header of two levels": (",t,t\n,mean,std\nstation,,\nA,1.5,2\n", "mean", "line 3"),
     "a column of units, and no values": ("t,unit\n,mm\n,mm\n", "t", [NAN, NAN]),

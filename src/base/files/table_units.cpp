@@ -24,6 +24,7 @@ struct Evidence {
   std::set<std::string_view> units;                         // Above figures: numbers or dates.
   bool has_text_above_numbers = false, has_other_text = false;
   bool has_name = false;                     // Such as ST01, or a date.
+  bool has_label = false;                    // Such as A, above other words.
   bool has_number = false, has_one = false;  // 1 is also the unit of a ratio.
 
   void see(std::string_view cell, Held held) {
@@ -42,6 +43,8 @@ struct Evidence {
       units.insert(cell);
     } else if (!held.words || (held.numbers && unit == Unit::surely)) {
       elsewhere = std::max(elsewhere, unit);
+    } else {
+      has_label = true;
     }
   }
 
@@ -51,7 +54,8 @@ struct Evidence {
     if (has_name) return above_figures == Unit::surely && units.size() > 1;
     if (above_figures == Unit::surely || (above_figures == Unit::perhaps && units.size() > 1))
       return true;
-    return !has_other_text && (above_figures == Unit::perhaps || elsewhere == Unit::surely);
+    return !has_other_text &&
+           (above_figures == Unit::perhaps || (elsewhere == Unit::surely && !has_label));
   }
 };
 
