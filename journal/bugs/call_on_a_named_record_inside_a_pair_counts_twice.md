@@ -1,4 +1,4 @@
-# Open: a call on a record inside a pair counts twice
+# A call on a record inside a pair counts twice
 
 **Found by.** A check of [a fix](reduction_of_a_call_on_a_named_record_counts_twice.md).
 
@@ -6,7 +6,9 @@
 
 **Cause.** The call gives the whole cell, and the reduction takes its own part only of a whole input that has the fields' names.
 
-**Not fixed.** Narrowing the record in the call [broke comparisons of cells](whole_cells_of_a_named_record_are_compared_by_one_field.md). Taking any pair apart [broke pairs of sums](pair_of_sums_over_a_tuple_collapses_to_one_number.md).
-A tuple's type would have to say that its parts are a record's fields.
+**Fix.** `refuse_whole_cells` refuses an input that comes of a cell and still has a tuple of the record's shape, other than one written in the reduction.
+Earlier, narrowing the record in the call [broke comparisons of cells](whole_cells_of_a_named_record_are_compared_by_one_field.md), and taking any pair apart [broke pairs of sums](pair_of_sums_over_a_tuple_collapses_to_one_number.md).
 
-**Test.** `test_right_or_refused` in `tests/language/test_second_records.py`, expected to fail.
+**Cost.** A call that makes another tuple of that shape from a cell is refused too, since types do not tell them apart.
+
+**Test.** `test_one_field_or_all_is_not_guessed` in `tests/language/test_second_records.py`.

@@ -1,4 +1,4 @@
-# Open: a named result for each field is one field's in a total
+# A named result for each field is one field's in a total
 
 **Found by.** A check of a fix.
 
@@ -6,6 +6,8 @@
 
 **Cause.** By reading: the `let` holds the value of the tied field, and the total does not see that.
 
-**Not fixed.** Nothing was tried. The name already knows what it took of the field (`Symbol::takes`), so `fold_all_fields` could refuse it.
+**Fix.** A total over the index's record refuses a name whose value took one field (`Symbol::takes`).
 
-**Test.** `test_right_or_refused` in `tests/language/test_second_records.py`, expected to fail.
+**Cost.** The formula must be written in place of the name.
+
+**Test.** `test_one_field_or_all_is_not_guessed` in `tests/language/test_second_records.py`.

@@ -1,4 +1,4 @@
-# Open: a sum without brackets still pairs unrelated fields
+# A sum without brackets still pairs unrelated fields
 
 **Found by.** A check of [a fix](sum_over_other_generic_pairs_unrelated_fields.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** That fix compares the index's regions with those in the reduction's brackets, and here there are none.
 
-**Not fixed.** Nothing more was tried. The regions that the reduction adopts would have to stand in for the brackets.
+**Fix.** Without brackets, the records that the inputs read whole are compared with the indices in force, and an unrelated one is refused.
 
-**Test.** `test_right_or_refused` in `tests/language/test_second_records.py`, expected to fail.
+**Cost.** The element must be taken out of the sum, as with brackets.
+
+**Test.** `test_one_field_or_all_is_not_guessed` in `tests/language/test_second_records.py`.

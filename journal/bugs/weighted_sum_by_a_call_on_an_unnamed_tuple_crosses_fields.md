@@ -1,4 +1,4 @@
-# Open: a weighted sum by a call on an unnamed tuple crosses fields
+# A weighted sum by a call on an unnamed tuple crosses fields
 
 **Found by.** A check of [a fix](pair_of_sums_over_a_tuple_collapses_to_one_number.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** By reading: in a reduction over a generic region, `is_shared_out` takes any unnamed tuple that follows the index for that index, as in `x * c`.
 
-**Not fixed.** Two fixes mended it and [were undone](call_on_a_named_record_inside_a_pair_counts_twice.md). To spare an operand that has `Takes::part_of_tuple` was not tried.
+**Fix.** A tuple that comes of reading a record's cell is no longer taken for the index.
 
-**Test.** `test_right_or_refused` in `tests/language/test_second_records.py`, expected to fail.
+**Cost.** With an index of several dimensions it could still be that, and is refused.
+
+**Test.** `test_meaning[weights_by_a_call]` in `tests/language/test_second_records.py`.

@@ -81,6 +81,10 @@ MEANINGS = {
         "fn weight(k: int) { let (p, q) = picks[k]; return q / p }\nprint sum[i in region_of(picks)]((weight(i) * picks[i], weight(i)))",
         "(7650, 300)",
     ),
+    "weights_by_a_call": ("fn weight(k: int) = picks[k]\nfn f<R>(x: [R] f64) = sum[i in R](weight(i) * x[i])\nprint f(picks)", "7503"),
+    "read_in_place_of_a_call": ("print sum[i in region_of(model)]((model[i], 1)), sum[i in region_of(picks)](picks[i])", "(9, 6) 153"),
+    "element_outside_a_total": (generic("[i in R] y = x[i] * sum(picks)"), "[306 306 306]"),
+    "formula_in_place_of_a_name": (generic("fn spread(k: int) = k + sum(x - max[Line](x)); [i in R] y = spread(i)"), "[0 1 2]"),
     "local_pairs": (
         generic("fn both(k: int) -> (f64, f64) = x[k] * (3, 4); "
                 "fn all(k: int) { var s = (0.0, 0.0); s += x[k] * (3, 4); let (_, b) = x[k] * (3, 4); let t = x[k] * (3, 4, 5); return s.0 + b + t.2 }; "
@@ -125,20 +129,12 @@ def test_two_generic_regions_that_are_given_the_same_one_are_refused(tessel):
     assert "over one generic region" in tessel("check", tessel.write(HEAD + text), status=1).stderr
 
 
-def still_open(name, *values):
-    return pytest.param(*values, id=name, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md"))
-
-
-@pytest.mark.parametrize(("text", "meant"), [
-    still_open("named_result_for_each_field_is_one_fields_in_a_total",
-               generic("fn spread(k: int) { let top = max[Line](x); return k + sum(x - top) }; [i in R] y = spread(i)"), "[0 1 2]\n"),
-    still_open("call_on_a_named_record_inside_a_pair_counts_twice",
-               "fn cell(k: int) = model[k]\nprint sum[i in region_of(model)]((cell(i), 1))", "(9, 6)\n"),
-    still_open("call_on_a_named_record_inside_a_pair_counts_twice",
-               "fn cell(k: int) = picks[k]\nprint sum[i in region_of(picks)](cell(i))", "153\n"),
-    still_open("weighted_sum_by_a_call_on_an_unnamed_tuple_crosses_fields",
-               "fn weight(k: int) = picks[k]\nfn f<R>(x: [R] f64) = sum[i in R](weight(i) * x[i])\nprint f(picks)", "7503\n"),
-    still_open("sum_without_brackets_still_pairs_unrelated_fields", generic("[i in R] y = sum(x[i] * picks)"), "[306 306 306]\n")])
-def test_right_or_refused(tessel, text, meant):
-    done = tessel("run", tessel.write(HEAD + text), "--interpret", status=None)
-    assert done.stdout == meant or "several-fields" in done.stderr
+@pytest.mark.parametrize(("text", "cure"), [
+    (generic("fn spread(k: int) { let top = max[Line](x); return k + sum(x - top) }; [i in R] y = spread(i)"), "formula in its place"),
+    ("fn cell(k: int) = model[k]\nprint sum[i in region_of(model)]((cell(i), 1))", "in place of the call"),
+    ("fn cell(k: int) = picks[k]\nprint sum[i in region_of(picks)](cell(i))", "in place of the call"),
+    (generic("[i in R] y = sum(x[i] * picks)"), "outside the reduction"),
+    (generic("[i in R] y = sum(x[i] * abs(picks))"), "outside the reduction"),
+    (generic("fn term(k: int) = sum(x[k] * picks); [i in R] y = term(i)"), "outside the reduction")])
+def test_one_field_or_all_is_not_guessed(tessel, text, cure):
+    assert cure in tessel("check", tessel.write(HEAD + text), status=1).stderr

@@ -15,6 +15,7 @@
 #include "front/check/regions.h"
 #include "front/check/serial.h"
 #include "front/check/shared_tuples.h"
+#include "front/check/used_names.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {
@@ -114,6 +115,25 @@ void keep_own_part(ArrayExpr& input, const Field& field) {
     *value = part_for(field, std::move(*value), Type::real());
 }
 
+bool may_hold_cell(const Type& type, const Shape& shape) {
+  const auto holds = [&](const Type& part) { return may_hold_cell(part, shape); };
+  return type.kind == Type::Kind::tuple &&
+         (agree_at_top(top_shape_of(type), shape) || std::ranges::any_of(type.fields, holds));
+}
+
+/// A cell that is left whole in an input would be counted once for each field.
+void refuse_whole_cells(const Context& context, const Syntax& written, const Type& type,
+                        const Shape& shape) {
+  if (written.kind == Kind::tuple && written.operands.size() == type.fields.size()) {
+    for (std::size_t i = 0; i < type.fields.size(); ++i)
+      refuse_whole_cells(context, written.operands[i], type.fields[i], shape);
+  } else if (may_hold_cell(type, shape)) {
+    throw Mistake("several-fields", written.span, "{} could be meant for one field, or for all",
+                  quote(context, written.span))
+        .help("write the read in place of the call, as in `m[i]`, or reduce each field by itself");
+  }
+}
+
 /// Whether the use is a formula of its own, and so gives one result for any groups that it meets.
 enum class Joining { nothing, fields };
 
@@ -145,8 +165,15 @@ CheckedUse check_use(Context& context, const Syntax& call, Form form,
   });
   const bool joins_fields = joining == Joining::fields && field_of(context, call);
   if (joins_fields && takes == Takes::part_of_tuple)
-    for (auto& input : std::span(arguments).subspan(written.parameters.size()))
-      if (input) keep_own_part(*input, *field_of(context, call));
+    for (auto& input : std::span(arguments).subspan(written.parameters.size())) {
+      if (!input) continue;
+      const Field field = *field_of(context, call);
+      keep_own_part(*input, field);
+      const auto source = std::ranges::find(use.inputs, input->span, &Syntax::span);
+      if (const Expr* value = std::get_if<Expr>(&input->entity))
+        refuse_whole_cells(context, source == use.inputs.end() ? call : *source, value->type,
+                           field.shape);
+    }
   if (!domain->region && joins_fields && std::ranges::none_of(arguments, is_small))
     close_domain(context, *domain, point_region(), call.span);
   if (!domain->region)
@@ -290,6 +317,36 @@ bool stays_within_field(const Context& context, const FormulaType& type, const T
   return relation == Relation::same;
 }
 
+/// In a tied function, `let top = max[Grid](x)` holds one field's result, and not the others'.
+void refuse_names_of_one_field(const Context& context, const Syntax& call,
+                               const FormulaType& type) {
+  const TiePointer& tie = context.names.tie;
+  if (!tie || relation_to(context, *type.shape, type.names, tie->field) == Relation::unrelated)
+    return;
+  for (const auto& [id, use] : used_names(context, call))
+    if (const Symbol* symbol = find_local(context, id);
+        symbol && symbol->takes >= Takes::region && !std::holds_alternative<Group>(symbol->entity))
+      throw Mistake("several-fields", call.span,
+                    "{} covers all the fields, but uses a name whose value is of only one",
+                    quote(context, call.span))
+          .help("write that name's formula in its place, or reduce each field by itself");
+}
+
+/// Whether an input reads, without subscripts, a record that no index in force belongs to.
+bool runs_over_other_record(const Context& context, const Syntax& written) {
+  if (written.kind == Kind::name) {
+    const Symbol* symbol = find_symbol(context, name_of(written), NameKind::anything);
+    const Group* group = symbol ? std::get_if<Group>(&symbol->entity) : nullptr;
+    return group && !has_field_index(context, *group) &&
+           (takes_elements(context, written) || is_tied(context, *group));
+  }
+  if (written.kind == Kind::subscript || written.kind == Kind::field ||
+      (written.kind == Kind::call && is_reduction_use(context, written)))
+    return false;
+  return std::ranges::any_of(
+      written.operands, [&](const Syntax& part) { return runs_over_other_record(context, part); });
+}
+
 /// One result for all the fields of any groups in the reduction. Nothing if it uses an index of one
 /// field, as in `[i in R] y = sum[j in R](w(i, j) * x[j])`, and so belongs to that field.
 std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, FormulaType::Kind kind) {
@@ -316,6 +373,7 @@ std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, Formul
     if (const TiePointer tie = tie_of(context, *value);
         tie && stays_within_field(context, type, *tie, call.span))
       return std::nullopt;
+  refuse_names_of_one_field(context, call, type);
   // In code over a generic region, a named tuple too would be an array of pairs for one array.
   if ((type.nested_tuple && suits_pairs(context, call)) ||
       std::ranges::all_of(type.shape->parts, &Shape::is_generic))
@@ -388,8 +446,10 @@ Expr check_fold(Context& context, const Syntax& call) {
   const std::optional<Field> own =
       may_join && bracket ? field_of_bracket(context, *bracket) : std::nullopt;
   CheckedUse checked = check_as_fold(context, call, Joining::nothing);
+  const auto is_other = [&](const Syntax& input) { return runs_over_other_record(context, input); };
   if (const TiePointer tie = tie_of(context, checked.fold);
-      tie && own && !are_related(context, *own, tie->field))
+      tie && (bracket ? own && !are_related(context, *own, tie->field)
+                      : std::ranges::any_of(take_apart(call).inputs, is_other)))
     refuse_two_records(context, call.span);
   return result_of(context, std::move(checked), call.span);
 }

@@ -63,7 +63,8 @@ bool is_shared_out(const Context& context, const Operand& operand, const Operand
   }
   // No target says what type is meant in `sum[c in Grid](m * c)`.
   if (is_index && context.domains.back().is_reduction) {
-    if (!suits_fields || field.shape.is_generic) return false;
+    const bool reads_cell = operand.takes == Takes::part_of_tuple;
+    if (!suits_fields || (field.shape.is_generic && !reads_cell)) return false;
     // But in `sum[i in region_of(m)]((1, 2) * i * m)`, the tuple cannot be the index.
     if (!field.is_for_one_array || context.domains.back().indices.size() > 1)
       refuse_two_levels(context, tuple, field.shape);
