@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <set>
+#include <span>
 
 #include "base/types/values.h"
 #include "compiler/ir/expressions.h"
@@ -81,7 +82,7 @@ class Loops {
 
   /// Whether nothing comes of it, or of the values that are named after it, but the ends of loops
   /// and printed lines.
-  bool only_ends_loops(VariableId tunable) const {
+  bool only_ends_loops(VariableId tunable) {
     const Variables copies = copies_of(tunable);
     bool has_other_use = false;
     for_each_own_statement([&](const Stmt& stmt) {
@@ -135,14 +136,17 @@ class Loops {
   }
 
  private:
-  void for_each_own_statement(const std::function<void(const Stmt&)>& visit) const {
-    for_each_statement(program_.main, visit);
+  /// Leaves out what follows the last iteration, and pure functions, which `reads` looks into.
+  void for_each_own_statement(const std::function<void(const Stmt&)>& visit) {
+    if (const Stmt* last = last_in(program_.main))
+      for (const Stmt& stmt : std::span(program_.main.data(), last + 1))
+        for_each_statement(stmt, visit);
     for (const Function& function : program_.functions)
-      if (!is_library(function.span)) for_each_statement(function.body, visit);
+      if (!function.pure && !is_library(function.span)) for_each_statement(function.body, visit);
   }
 
   /// The tunable, and all variables and parameters whose first values are computed from it.
-  Variables copies_of(VariableId tunable) const {
+  Variables copies_of(VariableId tunable) {
     Variables copies{tunable};
     for (std::size_t known = 0; known < copies.size();) {
       known = copies.size();
