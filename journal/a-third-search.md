@@ -39,5 +39,3 @@ Both ran on bee01f0a, on a machine with three to twelve times as many busy proce
 - The check for hidden inputs misses computed output paths. `--params` turns `null` in a list into "null". `job.operator` calls `forward` once unasked.
 - One column of decimal commas, read as `[?, ?]`, gives two. A first row `A,,wt` is dropped as units if that column is empty below. A pandas index of floats becomes a column. A tuple exchanges named columns if the job also reads the table as a matrix.
 - `lbfgs` refuses a record with a border. A top-level `fn g(i) = m[i]` gives a false error of bounds.
-- Another option or build may replace a result that was steered by a tunable which counts as a limit.
-- A tolerance that is lowered for a while moves an earlier change of a weight for good. Removing a flag file that `exists` had found keeps a user's overwritten file from being put back.

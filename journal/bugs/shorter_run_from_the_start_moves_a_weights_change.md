@@ -6,6 +6,14 @@
 
 **Cause.** A run that ends before a change makes it at its end, and records that as its place.
 
-**Fix.** Not built.
+A shorter warm-up does the same, since a place is only an iteration's number.
+
+**Not fixed.** We worked three cures through, and built none.
+
+| Option | Verdict |
+|---|---|
+| Leave the change unmade | The closing code would have a value that the user has since replaced |
+| Keep the first place beside the new one, for the next run from the start | The short job may also go on from its checkpoint, which has the new weight. A later run from the start would then differ from it. And changes are made in order, so the restored one would hold later ones back |
+| Refuse to start over after a weight's change | Most such runs number their iterations as before, and are right. Which do not is known only at their end |
 
 **Test.** Expected to fail: `test_a_shorter_run_does_not_move_a_weights_change_for_good` in `tests/launch/test_steered_histories.py`.
