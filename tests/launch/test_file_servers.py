@@ -38,6 +38,25 @@ def test_lines_that_a_full_server_dropped_are_written_again_and_not_shown_as_zer
     assert run.wait().stdout == (held.job / "log").read_text() == (held.job / "printed").read_text() == printed()
 
 
+@pytest.mark.parametrize("names", [["printed"], ["printed", "log"]])
+def test_zeros_that_a_stale_cache_shows_among_synced_lines_are_not_printed(held, names):
+    run = held.submit(*SIMULATED)
+    held.run_to(5)
+    wait_until(lambda: "4\n" in run.stdout, "the first lines")
+    send([run.pid], signal.SIGSTOP)
+    held.allow()
+    wait_until(lambda: '"ended"' in (held.job / "events.jsonl").read_text(), "the end")
+    for name in names:
+        with open(held.job / name, "r+b") as file:
+            file.seek(100)
+            file.write(bytes(200))
+    send([run.pid], signal.SIGCONT)
+    if "log" in names:
+        assert printed().startswith(run.wait(75).stdout)
+    else:
+        assert run.wait().stdout == printed()
+
+
 def test_a_stop_is_passed_on_although_a_full_server_has_emptied_the_state(held):
     run = held.submit(*SIMULATED)
     held.run_to(5)

@@ -17,14 +17,19 @@ void put(const FileDescriptor& file, std::int64_t offset, std::string_view text)
 
 constexpr std::int64_t kStep = 1 << 20;
 
+Hasher hash_of_start(const FileDescriptor& file, std::int64_t bytes) {
+  Hasher hasher;
+  for (std::int64_t begin = 0; begin < bytes; begin += kStep)
+    hasher.add(bytes_of(file, begin, std::min(bytes, begin + kStep)));
+  return hasher;
+}
+
 /// The hasher of the file's start, if that is the log of this length.
 std::optional<Hasher> verified(const OwnFolder& folder, const char* name, const LogLength& length) {
-  Hasher hasher;
-  if (length.bytes == 0) return hasher;
+  if (length.bytes == 0) return Hasher();
   const auto file = folder.open_if_present(name, O_RDONLY);
   if (!file || file->size() < length.bytes) return std::nullopt;
-  for (std::int64_t begin = 0; begin < length.bytes; begin += kStep)
-    hasher.add(bytes_of(*file, begin, std::min(length.bytes, begin + kStep)));
+  Hasher hasher = hash_of_start(*file, length.bytes);
   if (hasher.value() != length.hash) return std::nullopt;
   return hasher;
 }
@@ -41,6 +46,22 @@ bool begin_alike(const FileDescriptor& one, const FileDescriptor& other, std::in
 
 bool LogFile::is_whole(const OwnFolder& folder, const LogLength& length) {
   return verified(folder, Ledger::kPrinted, length) || verified(folder, Ledger::kLog, length);
+}
+
+std::optional<std::string> LogFile::intact_text(const OwnFolder& folder, const LogLength& length,
+                                                std::int64_t begin) {
+  if (begin >= length.bytes) return std::nullopt;
+  for (const char* name : {Ledger::kPrinted, Ledger::kLog}) {
+    const auto file = folder.open_if_present(name, O_RDONLY);
+    if (!file || file->size() < length.bytes) continue;
+    ::posix_fadvise(file->get(), begin - begin % kStep, 0, POSIX_FADV_DONTNEED);  // Ask the server.
+    // The hash is of the very bytes that are returned, since the file may change meanwhile.
+    std::string text = bytes_of(*file, begin, length.bytes);
+    Hasher hasher = hash_of_start(*file, begin);
+    hasher.add(text);
+    if (hasher.value() == length.hash) return text;
+  }
+  return std::nullopt;
 }
 
 LogFile::LogFile(node::JobFolder folder, const LogLength& synced)

@@ -18,6 +18,9 @@ class LogFile {
 
   /// Whether either file has that much intact.
   static bool is_whole(const OwnFolder& folder, const LogLength& length);
+  /// The bytes from `begin` up to `length`, if there are any and either file has that much intact.
+  static std::optional<std::string> intact_text(const OwnFolder& folder, const LogLength& length,
+                                                std::int64_t begin);
 
   /// Whether everything so far has been written. What a full disk refuses is written later.
   bool append(std::string_view text);

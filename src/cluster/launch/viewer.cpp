@@ -9,6 +9,7 @@
 #include <csignal>
 #include <sstream>
 
+#include "cluster/launch/log_file.h"
 #include "cluster/life/changes.h"
 #include "cluster/net/frames.h"
 
@@ -18,9 +19,9 @@ namespace {
 constexpr int kPollMs = 100;
 std::atomic<int> warnings = 0, interrupts = 0;
 
-/// The whole lines that a file has beyond `offset`, which is moved past them. A full file server
-/// leaves zeros in place of what it refused, until the keeper writes that again. So the log's lines
-/// end at a zero byte that is not synced.
+/// The whole lines that a file has beyond `offset`, which is moved past them. NFS shows zeros in
+/// place of what a full server refused, and of what another machine wrote while this one was cut
+/// off. So a zero byte of the log counts as printed only where the log's hash vouches for it.
 std::string new_lines(const Ledger& ledger, const char* name, const FileDescriptor& file,
                       std::int64_t& offset) {
   // Only opening a file makes NFS look for news.
@@ -31,10 +32,9 @@ std::string new_lines(const Ledger& ledger, const char* name, const FileDescript
   std::string text = file.read_to_end();
   if (name == std::string_view(Ledger::kPrinted) && text.find('\0') != std::string::npos) {
     const std::string synced = read_or_nothing(ledger.folder()->path(Ledger::kLogLength));
-    const std::int64_t sure = LogLength::parse(synced).value_or(LogLength{}).bytes - offset;
-    ::lseek(file.get(), offset, SEEK_SET);
-    text = file.read_to_end();  // It may have been mended and synced meanwhile.
-    text = text.substr(0, text.find('\0', std::max<std::int64_t>(sure, 0)));
+    text = LogFile::intact_text(*ledger.folder(), LogLength::parse(synced).value_or(LogLength{}),
+                                offset)
+               .value_or(text.substr(0, text.find('\0')));
   }
   text.resize(text.rfind('\n') + 1);
   offset += text.size();
