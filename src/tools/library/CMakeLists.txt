@@ -7,6 +7,7 @@ target_compile_options(tessel_library PRIVATE -fno-sanitize=all)
 target_link_options(tessel_library PRIVATE -fno-sanitize=all LINKER:--no-as-needed -l:libdl.so.2)
 set_target_properties(tessel_library PROPERTIES OUTPUT_NAME tessel C_STANDARD 11
   C_VISIBILITY_PRESET hidden LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
+target_link_libraries(tessel_library PRIVATE m)
 add_dependencies(tessel tessel_library)
 
 # The build folder is laid out like an installation, so either serves as the prefix.

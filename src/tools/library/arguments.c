@@ -4,6 +4,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "tools/library/state.h"
@@ -21,6 +22,12 @@ int64_t size_of(const tessel_array* array) {
 }
 
 static int write_at(tessel_job* job, int64_t offset, const void* from, int64_t bytes) {
+  // `ulimit -f` holds for this memory too, and a write beyond it would end the caller by a signal.
+  struct rlimit most;
+  if (getrlimit(RLIMIT_FSIZE, &most) == 0 && (rlim_t)(offset + bytes) > most.rlim_cur) {
+    errno = EFBIG;
+    return 0;
+  }
   for (int64_t done = 0, count; done < bytes; done += count)
     if ((count = TEMP_FAILURE_RETRY(
              pwrite(job->arguments, (const char*)from + done, bytes - done, offset + done))) <= 0)
@@ -111,7 +118,8 @@ static tessel_status put_member(tessel_job* job, const char* name, const char* p
   free(header);
   if (is_written) return TESSEL_OK;
   job->arguments_end = at;
-  return fail(job, TESSEL_TROUBLE, "cannot copy `%s`: %m", name);
+  return fail(job, TESSEL_TROUBLE, "cannot copy `%s`: %m%s", name,
+              errno == EFBIG ? ". A call's arguments count as one file; raise `ulimit -f`" : "");
 }
 
 tessel_status tessel_put(tessel_job* job, const char* name, const tessel_array* array) {

@@ -1,4 +1,4 @@
-# Writes include/tessel.f90, whose tessel_put and tessel_get have a subroutine for each type and rank.
+# Writes include/tessel.f90, whose generic procedures have a subroutine for each type and rank.
 function(write_fortran_module)
   set(verbs put get)
   set(intents in inout)
@@ -21,6 +21,33 @@ function(write_fortran_module)
   end subroutine
 
 ")
+      endforeach()
+    endforeach()
+  endforeach()
+  set(values_f64 c_double)
+  set(values_f32 c_float)
+  foreach(values f64 f32)
+    foreach(counts 32 64)
+      foreach(rows 32 64)
+        foreach(columns 32 64)
+          set(procedure put_sparse_${values}_${counts}_${rows}_${columns})
+          string(APPEND sparse_procedures "    module procedure ${procedure}\n")
+          string(APPEND subroutines "\
+  subroutine ${procedure}(job, name, format, row_count, column_count, rows, columns, values, status)
+    type(tessel_job), intent(in) :: job
+    character(*), intent(in) :: name
+    integer(c_int), intent(in) :: format
+    integer(c_int${counts}_t), intent(in) :: row_count, column_count
+    integer(c_int${rows}_t), intent(in) :: rows(:)
+    integer(c_int${columns}_t), intent(in) :: columns(:)
+    real(${values_${values}}), intent(in) :: values(:)
+    integer, intent(out), optional :: status
+    call finish(job, put_packed_sparse(job%handle, trim(name) // c_null_char, format, int(row_count, c_int64_t), &
+      int(column_count, c_int64_t), rows, columns, values, [i${rows}, i${columns}, ${values}]), status)
+  end subroutine
+
+")
+        endforeach()
       endforeach()
     endforeach()
   endforeach()

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <poll.h>
+#include <sched.h>
 #include <signal.h>
 #include <spawn.h>
 #include <stdarg.h>
@@ -148,6 +149,25 @@ static const char* find_command(char path[PATH_MAX]) {
   return is_trusted(path, own.st_uid) && access(path, X_OK) == 0 ? path : search_path(path);
 }
 
+// These are null unless the caller uses OpenMP.
+extern int omp_get_num_places(void) __attribute__((weak));
+extern int omp_get_place_num_procs(int place) __attribute__((weak));
+extern void omp_get_place_proc_ids(int place, int* cores) __attribute__((weak));
+
+/// Under OMP_PROC_BIND a caller's thread is bound to one place, which the server would inherit.
+/// The caller as a whole has all the places.
+static cpu_set_t cores_of_openmp(void) {
+  cpu_set_t cores;
+  CPU_ZERO(&cores);
+  for (int place = 0; omp_get_num_places && place < omp_get_num_places(); ++place) {
+    const int count = omp_get_place_num_procs(place);
+    int ids[count + 1];
+    omp_get_place_proc_ids(place, ids);
+    for (int i = 0; i < count; ++i) CPU_SET(ids[i], &cores);
+  }
+  return cores;
+}
+
 /// The server leads a group of its own, so a Ctrl-C that is meant for the caller leaves it alone.
 static int spawn(tessel_job* job, const char** words, int socket) {
   posix_spawn_file_actions_t actions;
@@ -166,8 +186,12 @@ static int spawn(tessel_job* job, const char** words, int socket) {
   posix_spawnattr_setsigdefault(&attributes, &signals);
   posix_spawnattr_setflags(&attributes,
                            POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  cpu_set_t all = cores_of_openmp(), own;
+  const int is_bound = CPU_COUNT(&all) > 0 && sched_getaffinity(0, sizeof own, &own) == 0;
+  if (is_bound) sched_setaffinity(0, sizeof all, &all);
   const int error =
       posix_spawn(&job->server, words[0], &actions, &attributes, (char**)words, environ);
+  if (is_bound) sched_setaffinity(0, sizeof own, &own);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   return error;

@@ -1,5 +1,6 @@
 // Finds results in the memory that the workers wrote, and copies them out.
 #include <complex.h>
+#include <fenv.h>
 #include <math.h>
 #include <stdlib.h>
 #include <string.h>
@@ -221,8 +222,7 @@ static tessel_status get_items(tessel_job* job, const char* name, const struct W
   return status;
 }
 
-tessel_status tessel_get(tessel_job* job, const char* name, const tessel_array* into) {
-  if (require_owner(job)) return TESSEL_MISTAKE;
+static tessel_status get(tessel_job* job, const char* name, const tessel_array* into) {
   const struct WireResult *items = NULL, *previous = NULL;
   for (const struct WireResult* wire; (wire = next_result(job, previous)); previous = wire)
     if (is_item_of(wire, name) && !is_item_of(previous, name)) items = wire;
@@ -231,4 +231,14 @@ tessel_status tessel_get(tessel_job* job, const char* name, const tessel_array* 
   if (tessel_find(job, name, &result) || require_fit(job, name, &result.array, into))
     return TESSEL_MISTAKE;
   return copy_out(job, result, into, 0, 1);
+}
+
+tessel_status tessel_get(tessel_job* job, const char* name, const tessel_array* into) {
+  if (require_owner(job)) return TESSEL_MISTAKE;
+  // Converting may overflow, underflow or meet a NaN, and the caller may trap any of those.
+  fenv_t callers;
+  feholdexcept(&callers);
+  const tessel_status status = get(job, name, into);
+  fesetenv(&callers);
+  return status;
 }
