@@ -116,6 +116,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Rival epochs](rival-epochs.md) | A machine with an old disk could start a second set of workers. Its vote now waits for the machines within reach |
 | [The end of a job](the-end-of-a-job.md) | The machines agree that it is over before the user is told |
 | [Recovering only what was lost](recovery-in-proportion.md) | Copies are adopted where they lie; a recovery needs no more memory or scratch than the job |
+| [Checking data in memory](checking-memory.md) | What a loop does not change is hashed at each save, for under 0.5% of the main job's time |
 | [Keeping operators and inputs](kept-operators.md) | They are optional parts of a checkpoint, which either copy may lack, so the protocol is unchanged |
 | [What is left of a recovery](what-is-left-of-a-recovery.md) | Optional parts are fetched in the background, and spares' room is measured beforehand. Surviving workers are still not kept alive |
 | [Stragglers](stragglers.md) | Each machine is compared with the median one, and is swapped once it has cost as much as a restart |

@@ -20,6 +20,18 @@ namespace tessel::runtime {
 
 using kernel::kDeepestCalls;
 
+namespace {
+
+/// Any other step may fail between storing an array and giving it a new version.
+bool stores_no_array(const plan::Step& step) {
+  return std::holds_alternative<plan::Scalars>(step.action) ||
+         std::holds_alternative<plan::Round>(step.action) ||
+         std::holds_alternative<plan::Print>(step.action) ||
+         std::holds_alternative<plan::Iteration>(step.action);
+}
+
+}  // namespace
+
 Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instances) {
   kept_.items.resize(worker.plan.steps.size());
   worker.traps.hide_indices_if([&worker] { return is_renumbered(worker); });
@@ -43,6 +55,7 @@ void Executor::run(Meter& meter) try {
       whereabouts->moment.store(progress.moment + 1, std::memory_order_relaxed);
     }
     meter.show(step);
+    worker_.seals.come_to(step);
     if (forgets_) forget(worker_.plan.steps[step]);
     const bool timed = meter.times(step);
     if (timed) meter.start_step();
@@ -54,12 +67,15 @@ void Executor::run(Meter& meter) try {
     if (progress.iterations > iterations) meter.end_iteration();
   }
   worker_.traps.check_now();
+} catch (const BrokenSeal& broken) {
+  worker_.seals.report(broken);
 } catch (const UserError& error) {
   // No tunable mends a file, so none should take the job back.
   const auto* trapped = dynamic_cast<const Trapped*>(&error);
-  if ((trapped == nullptr || trapped->is_about_a_file) &&
-      !std::holds_alternative<plan::Fail>(worker_.plan.steps[current_].action))
-    note_trip({});
+  const plan::Step& step = worker_.plan.steps[current_];
+  const bool is_asserted = std::holds_alternative<plan::Fail>(step.action);
+  if ((trapped == nullptr || trapped->is_about_a_file) && !is_asserted) note_trip({});
+  if (is_asserted || (trapped != nullptr && stores_no_array(step))) worker_.seals.rule_out_damage();
   throw;
 } catch (const std::bad_alloc&) {
   Diagnostic diagnostic = instances_.out_of_memory();
@@ -184,6 +200,7 @@ void Executor::execute(const plan::Iteration& iteration) {
   constexpr std::int64_t kMostUnsettled = 256;
   if (progress.iterations % kMostUnsettled == 0) worker_.traps.settle();
   if (progress.iterations == excused_until_) worker_.team.endpoint().excuse_absences({});
+  worker_.seals.end_iteration(iteration);
   worker_.host.end_iteration(
       progress.iterations, [this, &iteration] { return begin_save(iteration); },
       [this] { worker_.team.endpoint().progress(); });
@@ -199,6 +216,7 @@ void Executor::save_interim(const plan::Iteration& iteration) {
 }
 
 void Executor::execute(const plan::Members& members) {
+  worker_.seals.note_members();
   worker_.loops.run_step(members);
   if (worker_.frame.get<bool>(members.done)) make_due_changes();
 }
@@ -245,7 +263,9 @@ job::Snapshot Executor::begin_save(const plan::Iteration& iteration) {
   const std::int64_t now = worker_.progress.iterations;
   excused_until_ = now + std::min(kMostExcused, (now - std::exchange(last_save_, now)) / 4);
   if (excused_until_ > now) worker_.team.endpoint().excuse_absences(std::chrono::milliseconds(250));
-  return take_snapshot(worker_, iteration);
+  job::Snapshot snapshot = take_snapshot(worker_, iteration);
+  worker_.seals.cover(snapshot, iteration);
+  return snapshot;
 }
 
 void Executor::execute(const plan::Declare& declare) {
@@ -493,6 +513,7 @@ void Executor::execute(const plan::Multiply& multiply) {
 
 void Executor::execute(const plan::Print& print) {
   worker_.traps.settle();
+  worker_.seals.await_checks();
   const std::int64_t number = worker_.progress.lines++;
   if (worker_.team.rank() == 0) worker_.host.print(number, worker_.frame.format(print.text));
   worker_.host.passed_line(number);

@@ -21,6 +21,7 @@
 #include "runtime/memo.h"
 #include "runtime/predictions.h"
 #include "runtime/products.h"
+#include "runtime/seals.h"
 #include "runtime/threads.h"
 #include "runtime/traps.h"
 
@@ -139,6 +140,7 @@ struct Worker {
   files::Lists lists{folder_for_lists(*this)};
   Predictor predictor;
   Products products;
+  Seals seals{*this};
   std::optional<CallerSteps> caller;             // In a resident job.
   members::MemberFiles* member_files = nullptr;  // If it runs the members of an `each`.
   /// For a survey: why each array that might be sparse is so, or is not.

@@ -249,6 +249,7 @@ void run_step(Worker& worker, const plan::Write& write) {
 
 void write_to(Worker& worker, Instance& instance, const files::Location& location,
               const files::Declared& declared) {
+  worker.seals.note_write(location.path);
   const auto can_write = [&] { return !files::PrivateFolder(location.path).path().empty(); };
   unless_one_machine_is_unable(worker, can_write,
                                [&] { write_file(worker, instance, location, declared); });

@@ -60,6 +60,9 @@ struct Snapshot {
   };
   std::vector<Image> images;
   Passes passes;
+  /// If there is one, it is called once the pieces have been copied, and before they can make a
+  /// checkpoint. It throws if they may be wrong.
+  std::function<void()> confirm;
 };
 
 /// A tile's image, which has been verified. Pieces are read as streams, so that a large one can go

@@ -131,6 +131,7 @@ void Stager::stage(Point point, const job::Snapshot& snapshot, Node& node,
       parts = as_kept(std::move(parts));
     }
   }
+  if (snapshot.confirm) snapshot.confirm();
   parcel_.tiles = snapshot.images.size();
   post(node);
 }

@@ -16,7 +16,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(JobState, {{JobState::starting, "starting"},
                                         {JobState::ending, "ending"},
                                         {JobState::finished, "finished"},
                                         {JobState::stopped, "stopped"},
-                                        {JobState::failed, "failed"}})
+                                        {JobState::failed, "failed"},
+                                        {JobState::damaged, "damaged"}})
 
 }  // namespace tessel::protocol
 

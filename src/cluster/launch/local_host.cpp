@@ -110,6 +110,11 @@ void LocalHost::report(const UserError& error, transport::Endpoint& endpoint) co
   for (;; std::this_thread::sleep_for(2ms)) endpoint.progress();
 }
 
+void LocalHost::report(const runtime::Damage& damage) const {
+  node::tell(channel_, node::failure_for(damage));
+  while (true) ::pause();  // The command ends the run.
+}
+
 void LocalHost::end_iteration(std::int64_t iteration,
                               const std::function<job::Snapshot()>& snapshot,
                               const std::function<void()>&) {

@@ -9,6 +9,7 @@
 #include "cluster/launch/restart/tiles.h"
 #include "cluster/node/spawning/zygote.h"
 #include "comm/transport/endpoint.h"
+#include "runtime/damage.h"
 
 namespace tessel::launch {
 
@@ -44,6 +45,7 @@ class LocalHost final : public job::Host {
 
   /// For a rank other than 0, which may still need this one's messages to get as far.
   [[noreturn]] void report(const UserError& error, transport::Endpoint& endpoint) const;
+  [[noreturn]] void report(const runtime::Damage& damage) const;
 
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>&) override;

@@ -196,6 +196,8 @@ class LocalRun {
     } catch (const UserError& error) {
       if (start.index != 0) host.report(error, endpoint);
       throw;
+    } catch (const runtime::Damage& damage) {
+      host.report(damage);
     } catch (const WorldError&) {
       if (start.index != 0) give_rank_0_time(endpoint);
       throw;
@@ -303,6 +305,7 @@ class LocalRun {
     using Kind = protocol::Fault::Kind;
     if (outcome_ && outcome_->status != ExitStatus::done) return;
     if (failed.kind == Kind::mistake) return end({ExitStatus::mistake, failed.text});
+    if (failed.kind == Kind::damage) return end({ExitStatus::damaged, failed.text});
     failure_ = failed.text;
     if (failed.kind == Kind::unreadable && has_point())
       return end(

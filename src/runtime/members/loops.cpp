@@ -55,7 +55,12 @@ void Loops::run_step(const plan::Members& step) {
   }
   began = 0;
   loop.reset();
-  if (!step.repeats || forgets_all()) parts_->bodies.erase(step.body);
+  if (step.repeats && !forgets_all()) return;
+  if (const auto body = parts_->bodies.extract(step.body)) body.mapped().runner.check_seals();
+}
+
+void Loops::check_seals() {
+  for (auto& [number, body] : parts_->bodies) body.runner.check_seals();
 }
 
 std::int64_t Loops::leeway() const { return parts_->loop ? parts_->loop->leeway() : 0; }

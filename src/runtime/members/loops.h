@@ -30,6 +30,9 @@ class Loops {
   /// How many more iterations a replay might have ended when it came here. 0 outside a loop.
   std::int64_t leeway() const;
 
+  /// Of the copies that members keep from one run of a loop to the next. None may be under way.
+  void check_seals();
+
   /// Adds the loop that is under way, if any. Sends nothing.
   void add_to(job::Snapshot& snapshot);
   /// Collective. The loop goes on at its next step.

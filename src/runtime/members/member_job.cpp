@@ -167,6 +167,7 @@ void MemberJob::run(const Task& task) {
       digest_ = {};
       last_copy_.reset();
       engine_->executor.run(engine_->meter);
+      engine_->worker.seals.end_member();
       if (!end_member() || done.end == task.batch.end) break;
     }
   } catch (const files::Changed&) {
@@ -177,6 +178,12 @@ void MemberJob::run(const Task& task) {
   last_copy_.reset();
   has_given_back_ = done.end < task.batch.end;
   hand_over(/*ends_task=*/true);
+}
+
+void MemberJob::check_seals() {
+  if (!engine_ || failure_) return;
+  engine_->worker.loops.check_seals();
+  engine_->worker.seals.check();
 }
 
 void MemberJob::fail(const UserError& error) {

@@ -65,6 +65,8 @@ class MemberJob final : job::Host {
   ~MemberJob() override;
 
   void run(const Task& task);
+  /// Between tasks.
+  void check_seals();
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -34,6 +34,7 @@ struct Runner::Desk {
          [this](Question question) { return std::get<Answer>(ask(std::move(question))); },
          [this](RowsNeeded needed) { return std::get<std::vector<Rows>>(ask(std::move(needed))); },
          std::bind_front(&Desk::last_saved, this), std::bind_front(&Desk::await_save, this)});
+    members = &job;
     while (const std::optional<Task> task = next_task()) job.run(*task);
   } catch (...) {
     post(std::current_exception());
@@ -120,7 +121,8 @@ struct Runner::Desk {
   std::mutex mutex;
   std::condition_variable has_mail;
   std::deque<Task> tasks;
-  int unfinished = 0;  // Those, and the one in hand.
+  int unfinished = 0;                         // Those, and the one in hand.
+  std::atomic<MemberJob*> members = nullptr;  // The other thread may use it while there are none.
   std::unique_ptr<Reply> reply;
   std::map<std::int64_t, job::Point> saved;  // By member.
   std::vector<News> news;
@@ -176,6 +178,12 @@ std::vector<Runner::News> Runner::take_news() {
   const std::lock_guard lock(desk_->mutex);
   desk_->has_news = false;
   return std::exchange(desk_->news, {});
+}
+
+void Runner::check_seals() {
+  const std::lock_guard lock(desk_->mutex);
+  if (MemberJob* const job = desk_->members; job != nullptr && desk_->unfinished == 0)
+    job->check_seals();
 }
 
 const std::atomic<bool>& Runner::is_computing() const { return desk_->is_computing; }

@@ -26,6 +26,8 @@ class Runner {
   /// How far the job has saved each member that is under way here.
   void note_saved(std::map<std::int64_t, job::Point> points);
   std::vector<News> take_news();
+  /// Checks what the members have left, on the calling thread, unless one is still running.
+  void check_seals();
   /// Between the thread and its team on other machines. Returns whether there were any.
   bool carry_messages() { return tunnel_.advance(); }
 

@@ -70,6 +70,8 @@ void run_worker(WorkerStart start) {
     host.tell_unsaved_lines();
     host.tell(says::Failed{protocol::Fault::Kind::mistake, error.what(),
                            rank == 0 ? -1 : *start.last_line});
+  } catch (const runtime::Damage& damage) {
+    host.tell(failure_for(damage));
   } catch (const WorldError& error) {
     if (const auto* lost = dynamic_cast<const transport::LostContact*>(&error)) {
       vitals.note_waiting(lost_rank = lost->rank);

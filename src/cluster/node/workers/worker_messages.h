@@ -9,6 +9,7 @@
 #include "base/job/held_writes.h"
 #include "cluster/net/frames.h"
 #include "cluster/protocol/messages.h"
+#include "runtime/damage.h"
 
 namespace tessel::node {
 
@@ -133,6 +134,14 @@ struct Published {
 /// For a worker, to its supervisor.
 inline void tell(int channel, const WorkerMessage& message) {
   net::write_frame(channel, encoding::encode(message));
+}
+
+/// The job recovers, ends until it is run again, or ends for good.
+inline says::Failed failure_for(const runtime::Damage& damage) {
+  using Kind = protocol::Fault::Kind;
+  if (damage.reach == runtime::Damage::Reach::memory) return {Kind::trouble, damage.what()};
+  return {damage.reach == runtime::Damage::Reach::log ? Kind::refusal : Kind::damage,
+          damage.what()};
 }
 
 /// Other ranks wait so long before they report the program's error. Rank 0 may be about to, and

@@ -248,7 +248,10 @@ void Panels::serialize(Flat& flat) const {
   for (Panel panel : panels_) {
     flat(std::exchange(panel.structure, nullptr) - structure_.data());
     flat(std::exchange(panel.values, nullptr) - values_.data());
-    flat(panel);
+    // Its padding may hold anything, and the bytes must be the same each time.
+    std::array<std::byte, sizeof panel> bytes{};
+    std::memcpy(bytes.data(), &panel, offsetof(Panel, wide) + sizeof panel.wide);
+    flat(bytes);
   }
   flat.borrow(std::as_bytes(std::span(structure_.data(), structure_bytes_)));
   flat.borrow(std::as_bytes(std::span(values_.data(), values_bytes_)));
