@@ -70,15 +70,22 @@ def test_of_nothing(tessel):
     assert lines == ["0 1 inf -2147483648 nan 0 -1 -1", "0 false true [0, 0]"]
 
 
-@pytest.mark.parametrize("bins, low, high", [(3, 0, 147), (49, 0, 1), (10, 0, 1), (30, -0.3, 2.7), (1, 0, 1), (1000, 1e9, 1e9 + 1)])
-def test_bins_have_numpys_edges(tessel, bins, low, high):
-    edges = np.linspace(low, high, bins + 1)
-    x = np.clip(np.concatenate([edges, np.nextafter(edges, np.inf), np.nextafter(edges, -np.inf)]), low, high)
+@pytest.mark.parametrize("bins, low, high, element", [
+    (3, 0, 147, "f64"), (49, 0, 1, "f64"), (10, 0, 1, "f64"), (30, -0.3, 2.7, "f64"), (1, 0, 1, "f64"), (1000, 1e9, 1e9 + 1, "f64"),
+    (60, 2, 8, "f32"), (30, -0.3, 2.7, "f32")])
+def test_bins_have_numpys_edges(tessel, bins, low, high, element):
+    edges = np.linspace(low, high, bins + 1).astype({"f64": "f8", "f32": "f4"}[element])
+    x = np.clip(np.concatenate([edges, np.nextafter(edges, np.inf), np.nextafter(edges, -np.inf)]), edges[0], edges[-1])
     np.save(tessel.directory / "x.npy", x)
     arguments = f"{bins}, {low}, {high}"
-    tessel("run", tessel.write(f"input x: [0..?] f64\noutput counts = histogram({arguments})(x), places = bin_of(x, {arguments})"))
+    tessel("run", tessel.write(f"input x: [0..?] {element}\noutput counts = histogram({arguments})(x), places = bin_of(x, {arguments})"))
     assert list(np.load(tessel.directory / "counts.npy")) == list(np.histogram(x, edges)[0])
     assert list(np.load(tessel.directory / "places.npy")) == list(np.minimum(np.digitize(x, edges), bins) - 1)
+
+
+def test_integers_meet_edges_that_are_not_whole(tessel):
+    program = "print histogram(4, 0, 10)[i in 0..10](i), histogram(4, 0, 10)[i in 0..10](i32(i)), bin_of(2, 4, 0, 10)"
+    assert tessel("run", tessel.write(program), "--interpret").stdout.strip() == "[3, 2, 3, 2] [3, 2, 3, 2] 0"
 
 
 LONG = """
