@@ -112,3 +112,20 @@ def test_a_damped_side_that_had_stopped_follows_a_tightened_tolerance(tessel):
 def test_watching_a_damped_solver_costs_no_round(tessel, solver):
     program = tessel.write(SIDES + f"print {solver}(apply_all, apply_all, B, X, damping = 0.1, watch = fn(k, r) {{ print r }})")
     assert [loop["rounds"] for loop in json.loads(tessel("explain", program, "--json").stdout)["loops"]] == [2]
+
+
+@pytest.mark.parametrize("solver", ["lsqr", "lsmr"])
+@pytest.mark.parametrize(("first", "column", "damping", "reason"), [(0, 2, 0, 3), (1e-3, 2, 0, 1), (0, 0, 0, 1), (0, 2, 0.1, 1)])
+def test_a_preconditioner_that_hides_an_unknown_is_a_breakdown(tessel, solver, first, column, damping, reason):
+    """Unless the unknown has no effect, or damping holds it. The last equation cannot be met, so none is `solved`."""
+    program = f"""import solvers
+        region Line = [0..5]
+        region Sides = [0..2]
+        var x, a, d: [Line] f64
+        var X: [Line, Sides] f64
+        [i in Line] {{ a = if i == 0 then {column} else 4 - i; d = if i == 0 then {first} else 1 }}
+        fn times(factors: [Line] f64, v: [Line, Sides] f64) {{ var y = v; [i in Line, Sides] y *= factors[i]; return y }}
+        let one = {solver}(fn(v) = a * v, fn(y) = a * y, x + 1, x, damping = {damping}, precondition = fn(r) = d * r)
+        let many = {solver}_many(fn(v) = times(a, v), fn(y) = times(a, y), X + 1, X, damping = {damping}, precondition = fn(r) = times(d, r))
+        print one.reason, many[1].reason, one.converged, many[1].converged"""
+    assert tessel("run", tessel.write(program), "--interpret").stdout.split() == [str(reason)] * 2 + [str(reason == 1).lower()] * 2
