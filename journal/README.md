@@ -24,6 +24,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Solvers](solvers.md) | LSMR, GMRES, L-BFGS and preconditioners, all in Tessel |
 | [Finding bad values](finding-bad-values.md) | `--trap-nan` and `print` for each element are reductions before the statement |
 | [What a record means](what-a-record-means.md) | Each rule for tuples and records has one place, and what could mean two things is refused |
+| [One field, or all](one-field-or-all.md) | One rule refuses what could be meant for either, and replaces the code that followed an index through calls |
 | [Names and fields, once](names-and-fields-once.md) | Names are resolved to ids once. A formula is typed once, and then expanded for each field |
 
 ## The compiler

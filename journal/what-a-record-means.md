@@ -12,7 +12,7 @@ A search of 074b70fd found about twenty short programs that gave a wrong number 
 | Give each formula its type, then expand it field by field in a step of its own | Not built. The checker types an expression while it emits it, and builtins, shifts and reductions take syntax, so this is a second checker. It would also need every rule below, since the bugs were in the rules |
 | Keep the turns, and state the rules | Chosen. `explain` is the same as before for all the repository's programs but two tests of records, and for 1,100 generated ones |
 
-The first design [was built later](names-and-fields-once.md), and the rules stayed. They are each in one place:
+The first design [was built later](names-and-fields-once.md), and the rules stayed until [one refusal](one-field-or-all.md) replaced those for reductions and calls. They were each in one place:
 
 | Question | Rule | File |
 |---|---|---|

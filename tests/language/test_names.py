@@ -14,7 +14,7 @@ var y: [Line] f64 = 1
 """
 CASES = {
     "default_of_a_record": ("fn f(m: Model, unit: f64 = max(m)) = unit\nprint f(given)", "4"),
-    "default_that_is_a_record": ("fn f<R>(m: [R] f64, w: [R] f64 = m / max(m)) = sum(w)\nprint f(given)", "3"),
+    "default_that_is_a_record": ("fn f<R>(m: [R] f64, w: [R] f64 = m / 4) = sum(w)\nprint f(given)", "3"),
     "type_of_a_record": ("fn f(m: Model, w: [region_of(m.vp)] f64) = sum(w)\nprint f(given, 1)", "2"),
     "default_function": ("fn f(n: f64, g: fn = fn(v) = n * v) = g(3)\nprint f(2)", "6"),
     "default_that_calls_a_parameter": ("fn f(a: f64, g: fn = abs, b: f64 = g(a)) = b\nprint f(-2)", "2"),

@@ -37,33 +37,7 @@ MEANINGS = {
     ),
     "field_named_as_a_param": ("record C { n: int, a: [0..n] f64 }\nprint C(5, 1).a", "[1 1]"),
     "smoother": (generic("[i in R] y = sum[j in R]((i + j) * x[j])"), "[200 500]"),
-    "smoother_in_a_function": (
-        "fn up_to<R>(x: [R] f64, i: int) -> f64 = sum[j in R where j <= i](x[j])\n" + generic("[i in R] y = up_to(x, i)"),
-        "[100 300]",
-    ),
-    "smoother_in_a_closure": (
-        generic("fn up_to(k: int) = sum[j in R where j <= k](x[j]); [i in R] y = up_to(i)"),
-        "[100 300]",
-    ),
-    "total_in_a_closure": (generic("fn plus(k: int) = k + sum(x); [i in R] y = plus(i)"), "[303 304]"),
-    "total_with_a_factor": (generic("fn plus(k: int) { let p = 1; return k + sum(x * p) }; [i in R] y = plus(i)"), "[303 304]"),
-    "total_with_a_parameter": (generic("fn plus(k, p: int) = k + sum(x * p); [i in R] y = plus(i, 1)"), "[303 304]"),
-    "one_field_and_all": (generic("fn more(k: int) = x[k] + sum(x); [i in R] y = more(i)"), "[403 503]"),
-    "total_beside_an_index": ("fn plus<R>(x: [R] f64, k: int) = k + sum(x)\n" + generic("[i in R] y = plus(x, i)"), "[303 304]"),
-    "total_beside_an_element": (generic("fn plus(v: T) = v + sum(x); [R] y = plus(x)"), "[403 503]"),
-    "loop_over_one_field": (
-        generic("fn at(j: int) = x[j]; fn up_to(k: int) { var s = 0.0; for j in R { if j <= k { s += at(j) } }; return s }; [i in R] y = up_to(i)"),
-        "[100 300]",
-    ),
     "number_beside_an_array": ("record N { a: [X] f64, b: f64 }\nprint (ramp, 5) * N(ramp, 2)", "{a = [1 4], b = 10}"),
-    "untyped_record_beside_an_index": (
-        generic("let up_to = fn(v, k) = sum[j in region_of(v) where j <= k](v[j]); [i in R] y = up_to(x, i)"),
-        "[100 300]",
-    ),
-    "named_record_beside_an_index": (
-        "fn up_to(k: int) = sum[j in region_of(m) where j <= k](m[j])\nvar y = m\n[i in region_of(m)] y = up_to(i)\nprint y.vs",
-        "[100 300]",
-    ),
     "weights_of_two_ranks": (
         "record Two { vp: [X, Z] f64, vs: [X] f64 }\n" + generic("y = x; [R] y *= (table, 2)", "Two(1, ramp)"),
         "[2 4]",
@@ -73,37 +47,12 @@ MEANINGS = {
         "let (p, q) = (Pad(0, 0) + twice((ramp, 1)), m + swap((0, ramp)))\nprint p.b, q.vp",
         "[2 2 2] [2 4]",
     ),
-    "helper_without_the_index": (
-        "fn first<R>(x: [R] f64) = x[0]\n" + generic("fn rise(k: int) = x[k] - first(x); [i in R] y = rise(i)"),
-        "[ 0 100]",
-    ),
-    "data_over_other_regions": (
-        "var d: ([0..3] f64, [0..4] f64) = 1\nfn column<S>(e: [S] f64, k: int) = sum[j in S](e[j] * k)\n"
-        "fn f<R, S>(x: [R] f64, e: [S] f64) { var y = x; [i in R] y = column(e, i) + sum[j in S](e[j] * i) + sum(d * i); return y }\n"
-        "print f(m, d).vs",
-        "[ 0 21]",
-    ),
-    "total_in_a_helper": (
-        "fn means<R>(x: [R] f64) { let each = x[0]; return sum(x / each) }\n"
-        + generic("fn plus(k: int) = k + means(x); [i in R] y = plus(i)"),
-        "[6 7]",
-    ),
-    "shape_in_a_closure": (generic("fn next(k: int) = x[(k + 1) % shape(x)]; [i in R] y = next(i)"), "[200 100]"),
-    "sum_up_to_a_captured_index": (
-        "fn call(f: fn) = f()\n" + generic("[i in R] y = call(fn() = sum[j in R where j <= i](x[j]))"),
-        "[100 300]",
-    ),
-    "index_in_a_lambda": (
-        "fn weigh<R>(x: [R] f64, w: fn) = sum[j in R](w(j) * x[j])\n" + generic("[i in R] y = weigh(x, fn(j: int) = f64(j <= i))"),
-        "[100 300]",
-    ),
     "literals_for_two_f32s": (
         "region A = [0..3]\nregion B = [0..3]\nvar a, c: [A] f32 = 1.7\nvar b: [B] f32 = 1.3\n"
         "for k in 0..9 { (a, b) *= (0.1, 0.7); c *= 0.1 }\nprint all(a == c)",
         "true",
     ),
     "numbers_for_two_lengths": ("var a: [0..3] f64 = 1\n(ramp, a) *= (2, 3)\nprint ramp, a", "[2 4] [3 3 3]"),
-    "reduction_of_all_fields": (generic("[i in R] y = i + sum[j in R](x[j])"), "[303 304]"),
     "size_of_one_field": (generic("let all = size(R); [R] y = 10 * all + size(region_of(x))"), "[42 42]"),
     "mask_before_call": (generic("var g = x; [R where g > 0] y = negate(g)"), "[1 1]"),
     "mask_of_a_block": (generic("[R where y == 0] { y = x; y += 1 }"), "[101 201]"),
@@ -145,7 +94,6 @@ MEANINGS = {
 REFUSALS = {
     "part_of_a_result": ("print moments[X](m).0", "pick the field first"),
     "subscript_of_a_result": ("print m[0..2][0]", "pick the field first"),
-    "size_under_a_prefix": (generic("[R] y = x / size(R)"), "size(region_of(x))"),
     "weights_in_another_order": ("print sum(m * (vs = 0, vp = 1))", "`Model(vp, vs)` are needed"),
     "too_many_weights": ("print sum(div(image, (1, 2, 3)))", "`Image(vp, vs)` are needed"),
     "index_or_weights": ("print sum[c in [X, Z]](image * c)", "write the formula for each field"),
@@ -157,9 +105,6 @@ REFUSALS = {
     "profiles_in_one_array": ("record Pair { a, b: f64 }\nlet (p, q) = Pair(ramp, depth)" + ADD, "give it subscripts"),
     "profile_without_a_name": ("var a: [0..n] f64\nlet (p, q) = (ramp, a)" + ADD, "give it subscripts"),
     "default_for_each_field": ("fn f(a: f64, b: f64 = negate(ramp)) = a + b\nprint f(m)", "give that argument"),
-    "element_of_one_field": (generic("fn below(v: T) = count(x < v); [R] y = below(x)"), "pass the index too"),
-    "total_with_a_var": (generic("fn plus(k: int) { var p = 1; p += k; return sum[j in R](x[j] * p) }; [i in R] y = plus(i)"), "may hold its index"),
-    "size_in_a_closure": (generic("fn share(k: int) = k / size(x); [i in R] y = share(i)"), "size(region_of(x))"),
     "sparse_inout": ("fn f(inout w: sparse [X] f64) { w *= inf }\nf(ramp)", "exactly its type"),
 }
 
@@ -226,42 +171,6 @@ def test_a_number_fills_a_part_that_is_a_record(tessel, right_side):
     assert printed(tessel, STACKED.replace("RIGHT_SIDE", right_side), "--interpret") == "2.00 6.00"
 
 
-SIDES = """region Sides = [0..3]
-record Models { vp: [0..3, Sides] f64, statics: [0..4, Sides] f64 }
-fn totals<R, S>(x: [R, S] f64) -> [R, S] f64 {
-  fn of_side(p: (int, int)) = sum[j in R](x[j, p.1])
-  var y: [R, S] f64
-  STATEMENT
-  return y
-}
-print totals(Models(1, 10)).vp[0, 0]
-"""
-
-
-@pytest.mark.parametrize(
-    ("statement", "total"),
-    [
-        ("[(c, s) in [R, S]] y = sum[j in R](x[j, s])", "43"),
-        ("[c in R, s in 0..size(x, 1)] y = sum[j in R](x[j, s])", "43"),
-        ("[c in R, s in 0..shape(x).1] y = sum[j in R](x[j, s])", "43"),
-        ("[R, S] y = max[q in axis(x, 1)](sum[j in R](x[j, q]))", "43"),
-        ("fn most(k: int) = k + max[q in axis(x, 1)](sum[j in R](x[j, q])); [c in R, s in S] y = most(c)", "43"),
-        ("[p in region_of(x)] y = sum[j in R](x[j, p.1])", "43"),
-        ("[p in grow([R, S], 0)] y = of_side(p)", "43"),
-        ("[(c, s) in [R, S]] y = sum[j in R where j >= c](x[j, s])", "3"),
-        ("[c in 0..size(x, 0), s in axis(x, 1)] y = sum[j in R where j >= c](x[j, s])", "3"),
-    ],
-)
-def test_an_index_that_the_fields_share_belongs_to_none(tessel, statement, total):
-    assert printed(tessel, SIDES.replace("STATEMENT", statement), "--interpret") == total
-
-
-@pytest.mark.parametrize(
-    "text",
-    [
-        generic("fn weigh(k: int) = x[k] * (1, 2); [i in R] y = weigh(i)"),
-        "record Two { vp: [X, Z] f64, vs: [X] f64 }\nlet both = (0, m.vs) * Two(1, 2)\nprint both.vs",
-    ],
-)
-def test_these_tuples_too_are_shared_out(tessel, text):
+def test_a_tuple_beside_fields_of_two_ranks_is_shared_out(tessel):
+    text = "record Two { vp: [X, Z] f64, vs: [X] f64 }\nlet both = (0, m.vs) * Two(1, 2)\nprint both.vs"
     assert printed(tessel, HEAD + text, "--interpret") == "[200 400]"

@@ -1,4 +1,4 @@
-"""Records whose fields are unlike, and functions that are given an index of one field."""
+"""Records whose fields are unlike, and formulas with an index of one field."""
 
 import random
 import re
@@ -77,96 +77,20 @@ def unlike_field_spellings(rng: random.Random) -> Spellings:
     return without_records(apart + plain), [whole + one for one in [text, *named]]
 
 
-# K is the index, and P its position. What stands in <...> covers all the fields.
-TERMS = [
-    "x[K]",
-    "P",
-    "x[(K + 1) % shape(x)]",
-    "x[low(R)]",
-    "size(region_of(x))",
-    "sum[e in R where flatten(e, R) <= P](x[e])",
-    "count[e in R](x[e] < x[K])",
-    "at_position(x, P)",
-    "at_position(x, 0)",
-    "doubled(x[K])",
-    "<sum(x)>",
-    "<sum[e in R](x[e] * factor)>",
-    "<sum[e in R](at_position(x, flatten(e, R)))>",
-    "<total(2 * x)>",
-    "<squared(x)>",
-]
-HELPERS = """fn at_position<R>(x: [R] int, p: int) -> int = x[unflatten(p, R)]
-fn total<R>(x: [R] int) = sum(x)
-fn squared<R>(x: [R] int) { let z = x * x; return sum(z) }
-fn call(f: fn) = f()
-let doubled = fn(a) = 2 * a
-"""
-
-
-def field_index_spellings(rng: random.Random) -> Spellings:
-    """One formula of an index: written out, in closures of several forms, and in a function that is passed it all."""
-    regions = rng.choices(rng.choice([["X", "Z"], ["X, Z", "Z, X"], REGIONS]), k=rng.choice([2, 2, 3]))
-    fields = range(len(regions))
-    terms = rng.choices(TERMS, k=rng.choice([1, 2, 3]))
-    signs = rng.choices("+-*", k=len(terms))
-
-    def formula(parts: list[str], index: str, position: str = "flatten(K, R)") -> str:
-        text = "P" + "".join(f" {sign} {part}" for sign, part in zip(signs, parts, strict=True))
-        return text.replace("P", position).replace("K", index)
-
-    def generic(body: str) -> str:
-        return f"fn g<R>(x: [R] int) {{\nvar y: [R] int\nlet factor = 3\n{body}\nreturn y\n}}\n"
-
-    total = re.compile(r"<([a-z].*?)>")
-    written_out = f"[c in R] y = {formula(terms, 'c')}"
-    totals = sorted(set(total.findall(written_out)))
-    plain = "".join(f"fn t{n}<R>(x: [R] int, factor: int = 3) = {text}\n" for n, text in enumerate(totals))
-    plain += "".join(f"let all{n} = {' + '.join(f't{n}(u.f{k})' for k in fields)}\n" for n in range(len(totals)))
-    plain += generic(total.sub(lambda found: f"all{totals.index(found[1])}", written_out))
-    plain += "print " + ", ".join(f"g(u.f{k})" for k in fields)
-
-    lets = "".join(f"let a{n} = {term}; " for n, term in enumerate(terms)).replace("P", "p").replace("K", "k")
-    steps = f"p = flatten(k, R); {lets}return {formula([f'a{n}' for n in range(len(terms))], 'k', 'p')}"
-    bodies = [
-        written_out,
-        f"fn h(k) = {formula(terms, 'k')}\n[c in R] y = h(c)",
-        f"fn h(k) {{ {rng.choice(['let', 'let', 'var'])} {steps} }}\n[c in R] y = h(c)",
-        f"fn h(k) {{ for once in 0..1 {{ let {steps} }}; return 0 }}\nfn outer(k) = h(k)\n[c in R] y = outer(c)",
-        f"[c in R] y = call(fn() = {formula(terms, 'c')})",
-        f"fn h<R, I>(x: [R] int, k: I, factor: int) = {formula(terms, 'k')}\n[c in R] y = h(x, c, 3)",
-    ]
-    shown = "let r = g(u)\nprint " + ", ".join(f"r.f{k}" for k in fields)
-    apart, whole = declarations(rng, regions)
-    others = [whole + HELPERS + generic(total.sub(r"\1", body)) + shown for body in bodies]
-    return without_records(apart + HELPERS + plain), others
-
-
-# W is a second record over the regions of x, and d is a tuple over others.
+# W is a second record over the regions of x. The last two terms have two readings.
 WEIGHTED_TERMS = [
-    "x[K] * W[K]",
-    "W[K] * x[K]",
-    "x[K] * PARTS",
-    "PARTS * at_position(x, P)",
-    "PARTS * at_position(W, P)",
-    "at_position(W, P)",
-    "up_to(W, P)",
-    "relay(W, P)",
-    "untyped_up_to(W, P)",
-    "up_to(2 * W, P)",
-    "up_to(x * W, P)",
-    "weighted(x, W, P)",
-    "weighted(W, x, P)",
+    "x[c] * W[c]",
+    "W[c] - x[c]",
+    "doubled(W[c])",
+    "W[unflatten(P, R)]",
     "sum[e in R where flatten(e, R) <= P](W[e])",
-    "sum[e in R where flatten(e, R) <= P](x[e] * PARTS)",
+    "sum[e in R](x[e] * W[c])",
+    "count[e in R](W[e] < x[c])",
     "sum[e in region_of(W) where flatten(e, region_of(W)) <= P](W[e])",
-    "up_to(d, P)",
-    "plus_total(W, P)",
+    "up_to(W, P)",
 ]
-WEIGHTED_HELPERS = """fn up_to<S>(v: [S] int, p: int) = sum[e in S where flatten(e, S) <= p](v[e])
-fn relay<Q>(v: [Q] int, p: int) = up_to(v, p + 0)
-let untyped_up_to = fn(v, p) = sum[e in region_of(v) where flatten(e, region_of(v)) <= p](v[e])
-fn weighted<S>(a, b: [S] int, p: int) = sum[e in S where flatten(e, S) <= p](a[e] * b[e])
-fn plus_total<S>(v: [S] int, p: int) = p + sum(v)
+HELPERS = """fn up_to<S>(v: [S] int, p: int) = sum[e in S where flatten(e, S) <= p](v[e])
+let doubled = fn(a) = 2 * a
 """
 
 
@@ -174,68 +98,41 @@ def second_record_spellings(rng: random.Random) -> Spellings:
     """An index of one field meets a second record, which comes from the top level, a parameter or an outer function."""
     regions = rng.choices(rng.choice([["X"], ["X", "Z"], ["X, Z", "Z, X"], ["0..3", "0..nz"], REGIONS]), k=rng.choice([2, 2, 3]))
     fields = range(len(regions))
-    terms = rng.choices(WEIGHTED_TERMS, k=rng.choice([1, 1, 2]))
-    parts = [str(rng.randrange(2, 9)) for _ in fields]
-    statement = rng.choice(["[c in R] y = {}", "[c in R] y = x + {}", "[c in R where ({}) % 2 == 0] y = 1", "y = sum[c in R](x[c] * ({}))"])
+    statement = rng.choice(["[c in R] y = {}", "[c in R] y = x + {}", "[c in R where ({}) % 2 == 0] y = 1", "let all = sum[c in R](x[c] * ({})); y = all"])
+    body = statement.format(" + ".join(rng.choices(WEIGHTED_TERMS, k=rng.choice([1, 1, 2]))).replace("P", "flatten(c, R)"))
 
-    def formula(index: str) -> str:
-        return re.sub(r"\bP\b", "flatten(K, R)", " + ".join(terms)).replace("K", index)
+    def generic(signature: str = "g<R>(x: [R] int)", weights: str = "w") -> str:
+        return f"fn {signature} {{\nvar y: [R] int\n{body.replace('W', weights)}\nreturn y\n}}\n"
 
-    def generic(body: str, signature: str = "g<R>(x: [R] int)", weights: str = "w", factor: str = f"({', '.join(parts)})") -> str:
-        return f"fn {signature} {{\nvar y: [R] int\n{body.replace('PARTS', factor).replace('W', weights)}\nreturn y\n}}\n"
-
-    apart, whole = (text + HELPERS + WEIGHTED_HELPERS + "region Picks = [0..3]\n" for text in declarations(rng, regions))
-    written_out = statement.format(formula("c"))
-    plain = f"var d: [Picks] int = {len(regions)}\nlet all_of_w = {' + '.join(f'sum(w.f{k})' for k in fields)}\n"
-    for k in fields:
-        body = written_out.replace("plus_total(W,", "(all_of_w +")
-        plain += generic(body, f"g{k}<R>(x: [R] int)", f"w.f{k}", parts[k]) + f"let r.f{k} = g{k}(u.f{k})\n"
+    apart, whole = (text + HELPERS for text in declarations(rng, regions))
+    plain = "".join(generic(f"g{k}<R>(x: [R] int)", f"w.f{k}") + f"let r.f{k} = g{k}(u.f{k})\n" for k in fields)
     shown = "print " + ", ".join(f"r.f{k}" for k in fields)
-    if statement.startswith("y = sum"):
+    if statement.startswith("let all"):
         plain, shown = plain + "print " + " + ".join(f"max(r.f{k})" for k in fields), "print max(r)"
     else:
         plain += shown
-
-    whole += f"var d: ({', '.join('[Picks] int' for _ in fields)}) = 1\n"
-    named = formula("k").replace("x[k]", "own")
-    bodies = [
-        written_out,
-        f"fn h(k) = {formula('k')}\n{statement.format('h(c)')}",
-        f"fn h(k) {{ {rng.choice(['let own =', 'var own = 0; own +='])} x[k]; return {named} }}\n{statement.format('h(c)')}",
-        statement.format(f"call(fn() = {formula('c')})"),
+    routes = [
+        generic() + "let r = g(u)",
+        generic("g<R>(x, a: [R] int)", "a") + "let r = g(u, w)",
+        generic() + "fn outer<Q>(z: [Q] int) = g(z + 0)\nlet r = outer(u)",
+        f"fn outer<Q>(z, a: [Q] int) {{\n{generic(weights='a')}return g(z)\n}}\nlet r = outer(u, w)",
+        generic("g<R>(x: [R] int, a: Model)", "a") + "let r = g(u, w)",
+        generic("g<R, Q>(x: [R] int, a: [Q] int)", "a") + "let r = g(u, w)",
     ]
-
-    def program(body: str) -> str:
-        routes = [
-            generic(body) + "let r = g(u)",
-            generic(body, "g<R>(x, a: [R] int)", "a") + "let r = g(u, w)",
-            generic(body) + "fn outer<Q>(z: [Q] int) = g(z + 0)\nlet r = outer(u)",
-            f"fn outer<Q>(z, a: [Q] int) {{\n{generic(body, weights='a')}return g(z)\n}}\nlet r = outer(u, w)",
-            generic(body, "g<R>(x: [R] int, a: Model)", "a") + "let r = g(u, w)",
-            generic(body, "g<R, Q>(x: [R] int, a: [Q] int)", "a") + "let r = g(u, w)",
-        ]
-        return f"{whole}{rng.choice(routes)}\n{shown}"
-
-    return without_records(apart + plain), [program(body) for body in bodies]
+    return without_records(apart + plain), [f"{whole}{route}\n{shown}" for route in rng.sample(routes, 4)]
 
 
 NUMBER_TERMS = [
     "x[i]",
-    "square_at(x - 1, i)",
-    "max(square_at(x, i), min(x))",
-    "sum[j in R](kernel(i, j))",
-    "sum[j in R](second(i, j))",
+    "doubled(x[i] - 1)",
+    "max(x[i], least)",
+    "sum[j in R](x[i] * x[j])",
+    "sum[j in R](i + x[j])",
     "sum[j in R where j <= i](x[j])",
-    "rank_at(x, i)",
-    "rank_at(w, i)",
-    "named_at(w, i)",
-    "sum[i](doubled(i + 1) * max(x))",
-    "sum[j in R](named_at(w, j))",
+    "count[j in R](w[j] < w[i])",
+    "3 * w[i]",
+    "sum[i](doubled(i + 1) * least)",
 ]
-NUMBER_HELPERS = """fn square_at<S>(v: [S] int, k: int) = v[k] * v[k]
-fn rank_at<S>(v: [S] int, k: int) { let own = v[k]; return count[j in S](v[j] < own) }
-fn named_at(v: Model, k: int) = 3 * v[k]
-"""
 
 
 def number_field_spellings(rng: random.Random) -> Spellings:
@@ -243,13 +140,11 @@ def number_field_spellings(rng: random.Random) -> Spellings:
     regions = [*rng.choices(["X", "Z"], k=rng.choice([1, 2])), ""]
     rng.shuffle(regions)
     formula = f" {rng.choice('+-*')} ".join(rng.choices(NUMBER_TERMS, k=rng.choice([1, 2])))
-    statement = rng.choice(["[i in R] y = {}", "[i in R] y[i] += {}", "[i in R where ({}) % 2 == 0] y = 1", "y = sum[i in R]({})"])
-    body = f"fn kernel(i, j: int) = x[i] * x[j]\nfn second(i, j: int) = x[j]\nvar y = x\n{statement.format(formula)}\n"
+    statement = rng.choice(["[i in R] y = {}", "[i in R] y[i] += {}", "[i in R where ({}) % 2 == 0] y = 1", "let all = sum[i in R]({}); y = all"])
+    body = f"let least = min(x)\nvar y = x\n{statement.format(formula)}\n"
     text = rng.choice([
         f"fn g<R>(x: [R] int) {{\n{body}return y\n}}\nlet y = g(u)\n",
         "let x = u\n" + body.replace(" in R", " in region_of(x)"),
     ])
-    whole = declarations(rng, regions)[1] + HELPERS + NUMBER_HELPERS + text + "print sum(y), sum(y * v)"
-    # One that is never called would be checked without an index.
-    whole = re.sub(r"fn (\w+\().*\n", lambda found: found[0] if whole.count(found[1]) > 1 else "", whole)
+    whole = declarations(rng, regions)[1] + HELPERS + text + "print sum(y), sum(y * v)"
     return re.sub(r"(f\d): int", r"\1: [0..1] int", whole), [whole]

@@ -17,7 +17,8 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
-from field_programs import field_index_spellings, number_field_spellings, second_record_spellings, unlike_field_spellings
+from field_programs import number_field_spellings, second_record_spellings, unlike_field_spellings
+from generic_programs import generic_spellings
 from record_programs import record_spellings
 from signature_programs import signature_spellings
 
@@ -25,8 +26,8 @@ from support import TESSEL
 
 KINDS = {
     "records": record_spellings,
+    "generics": generic_spellings,
     "unlike_fields": unlike_field_spellings,
-    "field_indices": field_index_spellings,
     "second_record": second_record_spellings,
     "number_fields": number_field_spellings,
     "signatures": signature_spellings,

@@ -32,10 +32,6 @@ ArrayExpr check_one_value(Context& context, const syntax::Parameter& parameter,
                           const Syntax& written) {
   const auto elements =
       is_tuple(context, parameter.type) ? wanting_elements(context) : std::nullopt;
-  const Temporarily apart(context.names.taken_apart,
-                          is_tuple(context, parameter.type) ? &written : nullptr);
-  const Temporarily whole(context.names.wants_tuple,
-                          context.names.wants_tuple || is_tuple(context, parameter.type));
   Expr value = check_value(context, written);
   if (parameter.inout) value = as_target(context, std::move(value));
   return {std::move(value), {}, written.span, name_of_place(context, written) != nullptr};
@@ -44,7 +40,6 @@ ArrayExpr check_one_value(Context& context, const syntax::Parameter& parameter,
 /// An array, or a group of them. Arrays that are `inout` stay apart, whatever their regions.
 ArrayExpr check_array(Context& context, const syntax::Parameter& parameter, const Syntax& written,
                       const std::optional<Region>& over = std::nullopt) {
-  const Temporarily all(context.names.tied, Names::Tied::none);
   if (written.kind != Syntax::Kind::tuple) return check_fields(context, written, over);
   if (parameter.inout) return check_group(context, written);
   if (parameter.type.kind != Kind::array || !is_tuple(context, parameter.type.parts[0]))
@@ -59,12 +54,12 @@ ArrayExpr check_anything(Context& context, const syntax::Parameter& parameter,
                          const Syntax& written) {
   const auto as_value = [&] { return check_one_value(context, parameter, written); };
   if (field_of(context, written) ||
-      (names_field_index(context, written) && would_pass(context, as_value)))
+      (names_tied_index(context, written) && would_pass(context, as_value)))
     return as_value();
   ArrayExpr whole;
   const bool is_whole = keep_if(context, [&] {
     whole = check_array(context, parameter, written);
-    if (whole.is_by_generic_field && is_value(whole) && has_field_index(context)) return false;
+    if (whole.is_by_generic_field && is_value(whole) && has_tied_index(context)) return false;
     const Expr* value = std::get_if<Expr>(&whole.entity);
     return !value || !(whole.domain.region || parameter.inout) ||
            !find_free_index(context, *value, whole.domain.indices);
@@ -112,7 +107,6 @@ std::vector<syntax::Parameter> for_caller(Context& context, const Signature& sig
 ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
                          const Syntax& written, const std::optional<Region>& over) {
   if (parameter.type.kind == Kind::group) {
-    const Temporarily all(context.names.tied, Names::Tied::none);
     ArrayExpr whole = check_group(context, written);
     whole.is_place = name_of_place(context, written) != nullptr;
     return whole;

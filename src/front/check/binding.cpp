@@ -7,8 +7,6 @@
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
-#include "front/check/field_indices.h"
-#include "front/check/field_regions.h"
 #include "front/check/generics.h"
 #include "front/check/groups.h"
 #include "front/check/implicit_index.h"
@@ -319,10 +317,7 @@ CallBinding bind_arguments(Context& context, const Signature& signature, Argumen
           "{};",
           fmt::join(std::get<Region>(binding.generics.at(source.name.id()).entity).names, ","));
   bind_captures(context, signature.captures, binding, use);
-  if (signature.around.tie)
-    binding.key +=
-        key_of_ties(context, signature.around.tie, values_of(binding),
-                    passed_names(binding, *signature.function, binding.names.scopes.back()));
+  if (signature.around.tie) binding.key += "tied;";
   return binding;
 }
 
@@ -385,8 +380,6 @@ Names names_as_declared(Context& context, const syntax::Function& function,
       if (!keeps_names(binding, function, name.id()))
         region.names = new_names(context, name.text, region.rank());
     }
-  note_passed_names(context, passed_names(binding, function, scope),
-                    passed_names(binding, function, binding.names.scopes.back()));
   for (const syntax::Parameter& parameter : function.parameters)
     if (const auto symbol = scope.find(parameter.name.id());
         symbol != scope.end() && parameter.type.kind == Kind::array)
@@ -398,16 +391,13 @@ Names names_as_declared(Context& context, const syntax::Function& function,
 }
 
 Instantiation* find_instance(Context& context, std::multimap<InstanceKey, Instantiation>& instances,
-                             const InstanceKey& key, const std::vector<Expr>& values,
-                             std::span<const DimensionName> passed) {
+                             const InstanceKey& key, const std::vector<Expr>& values) {
   auto agrees = [&](VariableId parameter, const Expr& value) {
     const auto pinned = context.variables[parameter].pinned;
     return !pinned || pinned == demand_constant(context, value);
   };
   for (auto [entry, end] = instances.equal_range(key); entry != end; ++entry)
-    if (std::ranges::equal(entry->second.parameters, values, agrees) &&
-        suits_names(context, entry->second, passed))
-      return &entry->second;
+    if (std::ranges::equal(entry->second.parameters, values, agrees)) return &entry->second;
   return nullptr;
 }
 

@@ -97,11 +97,9 @@ bool keeps_names(const CallBinding& binding, const syntax::Function& function, N
 Names names_as_declared(Context& context, const syntax::Function& function,
                         const CallBinding& binding);
 
-/// An instance under `key` whose pinned parameters agree with `values`, and that suits the
-/// `passed_names`.
+/// An instance under `key` whose pinned parameters agree with `values`.
 Instantiation* find_instance(Context& context, std::multimap<InstanceKey, Instantiation>& instances,
-                             const InstanceKey& key, const std::vector<Expr>& values,
-                             std::span<const DimensionName> passed = {});
+                             const InstanceKey& key, const std::vector<Expr>& values);
 
 /// Writes in the values of those parameters that are pinned.
 void substitute_pinned(const Context& context, tree::Block& block,

@@ -33,7 +33,7 @@ Entity check_builtin(Context& context, const std::string& name, const Syntax& ca
     throw Mistake("argument-count", call.span, "`{}` takes {}{}, but is given {}", name,
                   rule.fewest == rule.most ? "" : fmt::format("{} to ", rule.fewest),
                   counted(rule.most, "argument"), arguments.size());
-  return rule.check({context, name, arguments, call.span});
+  return rule.check({context, name, arguments, call.span, call});
 }
 
 }  // namespace tessel::check

@@ -15,6 +15,7 @@ struct BuiltinCall {
   const std::string& name;
   std::span<const Syntax> arguments;
   Span span;
+  const Syntax& written;
 };
 
 struct BuiltinRule {

@@ -181,7 +181,7 @@ Outcome call_declared(Context& context, FunctionName function, const CallBinding
         .see(written.name.span, "declared here")
         .help("add `-> type` after its parameters");
   require_one_name(context, *instance, inouts);
-  note_taken(context, instance->takes);
+  if (instance->total) context.routine.total = instance->total;
   const auto type = outcome_type(inouts, instance->result.value_or(Result{}));
   if (!context.program.functions[tree::FunctionId(instance->id)].pure) {
     const bool varies = differs_by_element(context, binding);
@@ -266,37 +266,13 @@ std::optional<Entity> call_with(Context& context, const FunctionName& declared, 
   return result;
 }
 
-/// Gives `callee` the tie if that picks among results which it would otherwise give for every
-/// field.
-void try_tie(Context& context, FunctionName& callee, TiePointer tie, const Arguments& arguments,
-             Span span, Stands stands) {
-  const auto type_of_result = [&] {
-    std::optional<Type> type;
-    const bool passes = would_pass(context, [&] {
-      const auto result = call_with(context, callee, arguments, span, stands);
-      if (const Expr* value = result ? std::get_if<Expr>(&*result) : nullptr) type = value->type;
-    });
-    return passes ? type : std::nullopt;
-  };
-  const std::optional<Type> without = type_of_result();
-  if (without && without->is_scalar() && callee.tie) return;
-  std::swap(callee.tie, tie);
-  if (const std::optional<Type> with = type_of_result();
-      !with || (without && size_of(*with) >= size_of(*without)))
-    callee.tie = tie;
-}
-
-/// In a formula that goes by field, `f(m, i)` is of one field even if `f` names the record's type.
-TiePointer tie_of_named_records(const Context& context, const FunctionName& callee,
-                                const Syntax& call) {
-  const Names& names = context.names;
-  const bool goes_by_field =
-      !names.tie || names.tied == Names::Tied::none || names.tie->has_named_records;
-  if (!callee.tie || !callee.tie->is_certain || !goes_by_field || names.taken_apart == &call)
-    return nullptr;
-  Tie tie = *callee.tie;
-  tie.has_named_records = true;
-  return std::make_shared<const Tie>(std::move(tie));
+/// The call once for each field, if it is here that a group's fields lose their names.
+std::string spell_calls(const Context& context, const Syntax& call, const Arguments& arguments) {
+  for (const std::optional<ArrayExpr>& argument : arguments)
+    if (argument && group_in(*argument) && !context.names.module->is_library &&
+        std::ranges::none_of(arguments, is_generic_group))
+      return spell_for_each_field(context, call, group_in(*argument)->shape);
+  return context.call_for_each_field;
 }
 
 std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands stands) {
@@ -321,33 +297,21 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
     Arguments arguments =
         check_arguments(context, function->syntax->name, parameters, arguments_of(call), call.span);
     FunctionName callee_here = *function;
-    const bool has_generic = std::ranges::any_of(arguments, is_generic_group);
-    const Takes narrowed =
-        taken_by(context, [&] { tie_call(context, callee_here, arguments, call.span); });
+    callee_here.tie = tie_of_call(context, call);
     // For `x: [R] T`, either R stands for several regions, or T for a tuple.
     for (std::size_t i = 0; i < arguments.size() && !function->module->is_library; ++i)
       if (arguments[i] && group_in(*arguments[i]) &&
           parameters[i].type.kind == syntax::TypeExpr::Kind::array)
         require_one_meaning(context, *group_in(*arguments[i]), call.span,
                             [&] { call_anything(context, call, stands); });
-    if (TiePointer tie = inherited_tie(context, callee_here, arguments))
-      try_tie(context, callee_here, std::move(tie), arguments, call.span, stands);
-    else if (TiePointer wider = tie_of_named_records(context, callee_here, call))
-      try_tie(context, callee_here, std::move(wider), arguments, call.span, stands);
-    std::optional<Entity> result;
-    const Takes takes = taken_by(context, [&] {
-      note_taken(context, narrowed);
-      result = call_with(context, callee_here, std::move(arguments), call.span, stands,
-                         call.expansion != nullptr);
-    });
-    if (FormulaType* type = context.names.typing; callee_here.tie && type && type->shape) {
-      // A number that comes of a field's region counts as its data: it cannot be an index's tuple.
-      const Expr* value = result ? std::get_if<Expr>(&*result) : nullptr;
-      const bool is_data =
-          value && value->type.kind != Type::Kind::tuple && (takes >= Takes::region || has_generic);
-      if (is_data || takes >= Takes::region)
-        type->parts[&call].takes = is_data ? Takes::elements : takes;
-    }
+    const Temporarily for_each(context.call_for_each_field, spell_calls(context, call, arguments));
+    const std::optional<Shape> earlier = std::exchange(context.routine.total, std::nullopt);
+    std::optional<Entity> result = call_with(context, callee_here, std::move(arguments), call.span,
+                                             stands, call.expansion != nullptr);
+    // A result without fields that rests on a total is one too.
+    if (const std::optional<Shape> total = std::exchange(context.routine.total, earlier);
+        total && !(result && std::holds_alternative<Group>(*result)))
+      note_total(context, call, *total);
     return result;
   }
   if (const auto* record = std::get_if<RecordName>(&named))

@@ -123,7 +123,6 @@ bool keep_if(Context& context, const std::function<bool()>& check) {
   const Savepoint before(context);
   const std::deque<Domain> domains = context.domains;
   const auto in_doubt = context.tuple_in_doubt;
-  const Takes taken = context.taken;
   const FormulaType type = context.names.typing ? *context.names.typing : FormulaType{};
   bool is_kept = false;
   tree::Block statements = collect(context, [&] { is_kept = check(); });
@@ -133,7 +132,6 @@ bool keep_if(Context& context, const std::function<bool()>& check) {
   }
   std::ranges::copy(domains, context.domains.begin());
   context.tuple_in_doubt = in_doubt;
-  context.taken = taken;
   if (context.names.typing) *context.names.typing = type;
   before.roll_back(context);
   return false;

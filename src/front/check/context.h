@@ -61,10 +61,6 @@ struct Dimension {
 struct DimensionFacts {
   std::string text;          // As messages give it.
   DimensionName origin = 0;  // Itself; but that of `Line` for `region Inner = shrink(Line, 1)`.
-  // Of a generic region or a region parameter. See field_regions.h.
-  std::optional<DimensionName> passed;   // The caller's name for it.
-  bool is_tied = false;                  // Its function is.
-  mutable bool is_seen_through = false;  // The instance depends on `passed`.
 };
 
 struct VariableFacts {
@@ -82,8 +78,8 @@ struct VariableFacts {
   std::optional<std::int64_t> pinned;
   bool passed_recursively = false;  // Then it is too late to pin it.
   Dimension dimension;              // Of an index.
-  TiePointer tie;
-  bool is_early = false;  // See early_reads.h.
+  TiePointer tie;                   // Of an index.
+  bool is_early = false;            // See early_reads.h.
 };
 
 struct BorderRule {
@@ -202,7 +198,8 @@ struct Routine {
   LoopFacts* loop = nullptr;  // The innermost.
   /// While the result's type is being inferred: a stand-in for the value of each `return` so far.
   std::optional<std::vector<Expr>> returned;
-  bool is_inlined = false;  // A function that has passed the checks is being written out in it.
+  bool is_inlined = false;     // A function that has passed the checks is being written out in it.
+  std::optional<Shape> total;  // If it has one over a generic region. See field_indices.h.
 };
 
 /// What typing has decided of one part of a formula. See formulas.h.
@@ -256,6 +253,13 @@ struct FormulaType {
 
   FieldNames names;                      // In all its groups.
   std::set<DimensionName> shared_names;  // Such as that of S, for a generic `[R, S]`.
+
+  struct Total {
+    Span span;
+    Shape shape;
+    std::string for_each_field;  // What to write instead.
+  };
+  std::optional<Total> total;  // The first in it. See field_indices.h.
 };
 
 /// A parameter or a generic that `specialise` has split into one for each field.
@@ -270,12 +274,6 @@ struct Names {
   std::deque<Scope> scopes;       // Inside the top level.
   FormulaType* typing = nullptr;  // Of the innermost formula, while it is being typed.
   TiePointer tie;                 // Of the present function.
-  /// Which groups of that shape stand for its field. None does in a whole reduction or an array
-  /// argument, and any does in a reduction that uses the index.
-  enum class Tied { none, generic_groups, all_groups } tied = Tied::generic_groups;
-
-  bool wants_tuple = false;  // The present value goes into one, by a target or a written type.
-  const Syntax* taken_apart = nullptr;  // The `f(i)` of `f(i).vp`, or an argument for a tuple.
 
   Names with(Scope scope) const {
     Names inner = *this;
@@ -296,7 +294,7 @@ struct Instantiation {
   ArrayId first_array;
   /// The names that it made up for its generic regions and region parameters, as `passed_names`.
   std::vector<DimensionName> own_names;
-  Takes takes = Takes::nothing;  // Of the field that it is tied to.
+  std::optional<Shape> total;  // As in Routine.
 };
 using InstanceKey = std::pair<const void*, std::string>;  // The declaration, and the types.
 
@@ -350,8 +348,8 @@ struct Context {
   /// whether the other reading is being tried.
   std::shared_ptr<const Group> tuple_in_doubt;
   bool joins_tuples = false;
-  Takes taken = Takes::nothing;      // See `taken_by` in field_indices.h.
-  std::vector<Expr> tied_arguments;  // Of all the tied calls so far.
+  /// For messages: the call that gave a group to the present generic code, once for each field.
+  std::string call_for_each_field;
   struct Use {
     Span span;
     bool generic;

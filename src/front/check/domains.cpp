@@ -7,6 +7,7 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/field_indices.h"
+#include "front/check/formulas.h"
 #include "front/check/names.h"
 #include "front/check/regions.h"
 
@@ -172,6 +173,9 @@ void close_with_items(Context& context, Domain& domain, const std::vector<Item>&
   for (const Item& item : items) regions.push_back(item.region);
   close_domain(context, domain, multiply_regions(std::move(regions), span), span);
   const std::vector<VariableId> indices = domain.indices;
+  std::optional<Field> field;
+  for (const Item& item : items)
+    if (item.written && !field) field = field_of(context, *item.written);
   std::span<const VariableId> rest = indices;
   for (const Item& item : items) {
     if (item.pattern)
@@ -180,7 +184,8 @@ void close_with_items(Context& context, Domain& domain, const std::vector<Item>&
     for (std::size_t d = 0; d < item.namesakes.size(); ++d)
       take_place(context, domain, rest[d], item.namesakes[d]);
     for (int d = 0; d < item.region.rank() && item.written; ++d)
-      tie_to_region(context, rest[d], *item.written, item.region.name(d));
+      if (field && field->is_for_one_array)
+        tie_index(context, rest[d], tie_along(*field, item.region.name(d)));
     for (std::size_t d = 0; d < item.namesakes.size() && !item.written; ++d)
       tie_index(context, rest[d], context.variables[item.namesakes[d]].tie);
     rest = rest.subspan(item.region.rank());

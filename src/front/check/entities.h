@@ -105,8 +105,6 @@ using FieldNames = std::vector<std::set<DimensionName>>;
 /// What a part of a formula takes of one field.
 enum class Takes {
   nothing,
-  part_of_tuple,  // In a tied function: `weights[k]` alone has a part for this field and each
-                  // other.
   shared_dimension,
   region,
   elements,
@@ -122,15 +120,10 @@ struct Field {
   std::set<DimensionName> shared_names;  // these.
 };
 
-/// Says that a value or a call depends on an index of one field. See field_indices.h.
+/// Says that an index or a call is at one field. See field_indices.h.
 struct Tie {
-  Field field;
-  bool is_certain = true;            // Otherwise it has only an element of that field, or a `var`.
-  std::vector<VariableId> indices;   // Of a call: all such indices that are in force there.
-  bool is_inherited = false;         // The call has no index, but stands in a function that has.
-  std::set<std::size_t> free_parts;  // Of a tuple: those that do not depend on the index.
-  bool has_named_records =
-      false;  // Those over the field's regions stand for it, as generic ones do.
+  Shape shape;
+  bool is_own = false;  // The index runs along a dimension that the fields do not share.
 };
 
 /// A name whose declaration had a mistake. Statements that use it are dropped in silence.
@@ -150,8 +143,7 @@ struct Symbol {
   Entity entity;
   Span span;
   Role role = Role::plain;
-  std::vector<Expr> mask;        // Of a `per_element` name: that under which it was declared.
-  Takes takes = Takes::nothing;  // In a tied function: what its value took of the field.
+  std::vector<Expr> mask;  // Of a `per_element` name: that under which it was declared.
 };
 /// What some declarations stand for at present.
 using Scope = std::map<NameId, Symbol>;

@@ -14,7 +14,6 @@
 #include "front/check/early_reads.h"
 #include "front/check/excerpts.h"
 #include "front/check/facts.h"
-#include "front/check/field_indices.h"
 #include "front/check/groups.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
@@ -57,7 +56,6 @@ Entity check_name(Context& context, const Syntax& name) {
         .see(symbol.span, "declared here")
         .help("rename this, as to `place`; `finalize` can call it `index` in the result");
   note_name(context, symbol, name.span);
-  note_taken(context, symbol.takes);
   if (const Region* region = std::get_if<Region>(&symbol.entity))
     spend(context, node_count(region->box), name.span);
   return symbol.entity;
@@ -95,7 +93,6 @@ void note_measured_dimension(Context& context, const Syntax& call, std::size_t d
 }
 
 Entity check_field(Context& context, const Syntax& written) {
-  const Temporarily apart(context.names.taken_apart, written.operands.data());
   Entity whole = check_entity(context, written.operands[0]);
   if (const Group* group = std::get_if<Group>(&whole);
       group && !names_part_of_element(context, *group, written.text))
@@ -161,7 +158,7 @@ Expr check_subscript(Context& context, const Syntax& written) {
   if (array) return read_view(context, *array, std::move(subscripts), written.span);
   Expr value = std::get<Expr>(std::move(base));
   if (is_group && value.type.is_scalar() && subscripts.size() == 1 &&
-      subscripts[0].op == Op::variable && tie_of(context, subscripts[0]))
+      subscripts[0].op == Op::variable && context.variables[VariableId(subscripts[0].id)].tie)
     // A number among the fields is its own only element, but the formula still uses the index.
     return select(compare(Op::equal, subscripts[0], integer(0)), value, value);
   if (!is_group && !subscripts.empty() && integer_literal(subscripts[0]) &&
@@ -285,9 +282,8 @@ bool keeps_its_type(const Context& context, const Syntax& written) {
 }  // namespace
 
 Expr check_operation(Context& context, Operator op, std::span<const Syntax> operands, Span span) {
-  Operand left{&operands[0]}, right{&operands[1]};
-  for (Operand* side : {&left, &right})
-    side->takes = taken_by(context, [&] { side->value = check_value(context, *side->written); });
+  Operand left{&operands[0], check_value(context, operands[0])};
+  Operand right{&operands[1], check_value(context, operands[1])};
   share_out(context, left, right);
   share_out(context, right, left);
   refuse_list(left.value, "be an operand");

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "front/check/field_indices.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {
@@ -79,7 +78,6 @@ VariableId new_variable(Context& context, const syntax::Name& name, Type type, O
   }
   if (origin == Origin::launch && type.is_integer())
     if (const auto set = setting_of(context, name.text)) facts.at_launch = set;
-  facts.tie = tie_of_new(context, origin, value);
   context.variables.add(std::move(facts));
   return context.program.variables.add({name.text, std::move(type), name.span});
 }

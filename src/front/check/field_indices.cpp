@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
-#include "front/check/captures.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
-#include "front/check/field_regions.h"
 #include "front/check/groups.h"
 #include "front/check/names.h"
+#include "front/check/used_names.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {
@@ -33,7 +32,6 @@ bool gives_several_regions(Context& context, const Syntax& call) {
     const Temporarily domains(context.domains, {});
     FormulaType type{FormulaType::Kind::regions};
     const Temporarily innermost(context.names.typing, &type);
-    const Temporarily all(context.names.tied, Names::Tied::none);
     several = std::holds_alternative<Region>(check_entity(context, call)) &&
               std::ranges::any_of(
                   type.parts, [](const auto& part) { return part.second.takes == Takes::region; });
@@ -41,9 +39,8 @@ bool gives_several_regions(Context& context, const Syntax& call) {
   return several;
 }
 
-std::vector<VariableId> indices_in_force(const Context& context) {
+std::vector<VariableId> tied_indices(const Context& context) {
   std::vector<VariableId> indices;
-  if (context.names.tie) indices = context.names.tie->indices;
   for (const Scope& scope : context.names.scopes)
     if (const auto found = scope.find(context.field_indices); found != scope.end())
       for (const Expr& index : std::get<Expr>(found->second.entity).operands)
@@ -51,113 +48,58 @@ std::vector<VariableId> indices_in_force(const Context& context) {
   return indices;
 }
 
-/// Whether all the fields have this dimension of `region`, as they have S in `[R, S]`.
-bool is_shared(const Context& context, const Field& field, const Syntax& region,
-               DimensionName name) {
-  const auto has_name = [&](const auto& names) { return names.contains(name); };
-  if (name == 0 || std::ranges::any_of(field.names, has_name))
-    return field.shared_names.contains(name);
-  const Symbol* symbol = find_symbol(context, name_of(region), NameKind::anything);
-  if (const auto* plain = symbol ? std::get_if<Region>(&symbol->entity) : nullptr)
-    return std::ranges::count(plain->names, name) > 0;
-  return std::ranges::any_of(
-      region.operands, [&](const Syntax& part) { return is_shared(context, field, part, name); });
+/// Adds the value that `entity` is, or those that it has captured.
+void add_values(const Entity& entity, Expr& values, std::set<Captures>& seen) {
+  if (const Expr* value = std::get_if<Expr>(&entity)) values.operands.push_back(*value);
+  if (const auto* function = std::get_if<FunctionName>(&entity);
+      function && function->captures && seen.insert(function->captures).second)
+    for (const Capture& capture : *function->captures)
+      add_values(capture.symbol.entity, values, seen);
 }
 
-/// Stops at the first tie that is certain.
-void find_tie(const Context& context, const Expr& value, std::span<const VariableId> in_force,
-              TiePointer& best) {
-  if (best && best->is_certain) return;
-  const Expr& whole = value.op == Op::field ? value.operands[0] : value;
-  if (whole.op != Op::variable)
-    return for_each_child(value,
-                          [&](const Expr& part) { find_tie(context, part, in_force, best); });
-  const VariableFacts& facts = context.variables[VariableId(whole.id)];
-  const bool counts = facts.origin == Origin::index
-                          ? std::ranges::count(in_force, VariableId(whole.id)) > 0
-                          : context.names.tie != nullptr;
-  if (facts.tie && counts && !(value.op == Op::field && facts.tie->free_parts.contains(value.id)))
-    best = facts.tie;
-}
-
-std::set<std::size_t> free_parts_of(const Context& context, const Expr& value) {
-  std::set<std::size_t> parts;
-  for (std::size_t i = 0; value.type.kind == Type::Kind::tuple && i < value.type.fields.size(); ++i)
-    if (!tie_of(context, field_of(value, i))) parts.insert(i);
-  return parts;
-}
-
-/// What a call or a reduction is given, directly or by the captures of functions.
-struct Given {
-  void add(const Entity& entity) {
-    if (const auto* group = std::get_if<Group>(&entity)) groups.push_back(*group);
-    if (const Expr* value = std::get_if<Expr>(&entity)) values.operands.push_back(*value);
-    if (const auto* function = std::get_if<FunctionName>(&entity);
-        function && function->captures && seen.insert(function->captures).second)
-      for (const Capture& capture : *function->captures) add(capture.symbol.entity);
-  }
-
-  bool has_generic_group(const Context& context, const Field& field) const {
-    return std::ranges::any_of(groups, [&](const Group& group) {
-      return group.shape.is_generic && has_field(context, group, field);
-    });
-  }
-
+std::vector<VariableId> tied_indices_in(const Context& context, const Syntax& written) {
+  std::vector<VariableId> indices = tied_indices(context);
+  if (indices.empty()) return indices;
   Expr values{Op::make_tuple};
-  std::vector<Group> groups;
   std::set<Captures> seen;
-};
-
-Given given_to(const FunctionName& callee, const Arguments& arguments) {
-  Given given;
-  given.add(callee);
-  for (const auto& argument : arguments)
-    if (argument) given.add(argument->entity);
-  return given;
-}
-
-/// Of several indices, a call goes by the innermost for which it is given a group.
-TiePointer tie_among(const Context& context, const Given& given,
-                     std::span<const VariableId> in_force, Span call) {
-  TiePointer innermost, with_group;
-  for (const VariableId& index : in_force) {
-    if (!follows_index(given.values, {&index, 1})) continue;
-    innermost = context.variables[index].tie;
-    const auto is_own = [&](const Group& one) { return has_field(context, one, innermost->field); };
-    if (!innermost || std::ranges::none_of(given.groups, is_own)) continue;
-    if (with_group && !are_related(context, with_group->field, innermost->field))
-      refuse_two_records(context, call);
-    with_group = innermost;
-  }
-  if (with_group) return with_group;
-  return innermost ? innermost : tie_of(context, given.values);
-}
-
-Given named_in(const Context& context, const Syntax& written) {
-  Given given;
   for (const auto& [id, use] : used_names(context, written))
-    if (const Symbol* symbol = find_local(context, id)) given.add(symbol->entity);
-  return given;
+    if (const Symbol* symbol = find_local(context, id)) add_values(symbol->entity, values, seen);
+  std::erase_if(indices, [&](const VariableId& one) { return !follows_index(values, {&one, 1}); });
+  return indices;
 }
 
-/// Whether all its fields can be read at one index, so that `m[k]` is a tuple that may be meant
-/// whole.
-bool has_cells(const Context& context, const Group& group) {
-  std::set<ValueNumbers> regions;
-  for (const ArrayExpr& field : *group.fields) {
-    const auto* view = std::get_if<ArrayView>(&field.entity);
-    if (view == nullptr) return false;
-    regions.insert(context.arrays[view->id].numbers);
+/// Plain ranges have no names to go by.
+bool run_along_one_dimension(const Context& context, VariableId one, VariableId other) {
+  const Dimension &a = context.variables[one].dimension, &b = context.variables[other].dimension;
+  return context.dimensions[a.name].origin == context.dimensions[b.name].origin &&
+         (a.name != 0 || a.bounds == b.bounds);
+}
+
+/// Adds the names in `written` that stand for whole groups of this shape, by where they end.
+void find_groups(const Context& context, const Syntax& written, const Shape& shape,
+                 std::map<std::size_t, const Group*, std::greater<>>& groups) {
+  if (written.kind == Kind::field && written.operands[0].kind == Kind::name) return;
+  if (written.kind == Kind::name) {
+    const Symbol* symbol = find_symbol(context, name_of(written), NameKind::anything);
+    const Group* group = symbol ? std::get_if<Group>(&symbol->entity) : nullptr;
+    if (group && agree(group->shape, shape)) groups[written.span.end] = group;
   }
-  return regions.size() == 1;
+  for (const Syntax& part : written.operands) find_groups(context, part, shape, groups);
 }
 
-bool has_generic_region(const syntax::Function& function, const syntax::TypeExpr& array) {
-  return std::ranges::any_of(function.generics, [&](const syntax::Name& generic) {
-    return array.extent && std::ranges::any_of(array.extent->operands, [&](const Syntax& item) {
-             return item.is_name(generic.id());
-           });
-  });
+/// In generic code, each field is given a call of its own.
+std::string cure_for_each_field(const Context& context, const Syntax& written, const Shape& shape) {
+  return shape.is_generic && !context.call_for_each_field.empty()
+             ? context.call_for_each_field
+             : spell_for_each_field(context, written, shape);
+}
+
+[[noreturn]] void refuse(const Context& context, Span use, const Shape& shape, std::string why,
+                         const std::string& for_each, std::string_view for_all) {
+  throw Mistake("several-fields", use, "{} could be meant for one field of `{}`, or for all",
+                quote(context, use), spell(shape))
+      .note(std::move(why))
+      .help(fmt::format("for each field, write {}; for all, {}", for_each, for_all));
 }
 
 }  // namespace
@@ -173,85 +115,32 @@ bool names_several_regions(Context& context, const Syntax& written) {
   return symbol && std::holds_alternative<Group>(symbol->entity);
 }
 
-void tie_to_region(Context& context, VariableId variable, const Syntax& region,
-                   DimensionName name) {
-  TiePointer tie;
-  if (const std::optional<Field> field = field_of(context, region)) {
-    if (field->is_for_one_array && !is_shared(context, *field, region, name))
-      tie = std::make_shared<const Tie>(Tie{*field});
-  } else if (context.names.tie &&
-             (name == 0 || is_field_dimension(context, name, context.names.tie->field)) &&
-             names_several_regions(context, region)) {
-    tie = context.names.tie;
-  }
-  tie_index(context, variable, std::move(tie));
+TiePointer tie_along(const Field& field, DimensionName name) {
+  const std::set<DimensionName>& names = field.names[field.number];
+  const bool is_own = names.empty() || (names.contains(name) && !field.shared_names.contains(name));
+  return std::make_shared<const Tie>(Tie{field.shape, is_own});
 }
 
-void tie_index(Context& context, VariableId variable, TiePointer tie) {
+void tie_index(Context& context, VariableId index, TiePointer tie) {
   if (!tie) return;
-  context.variables[variable].tie = std::move(tie);
+  context.variables[index].tie = std::move(tie);
   Symbol& in_force = context.names.scopes.back()
                          .try_emplace(context.field_indices, Symbol{Expr{Op::make_tuple}})
                          .first->second;
-  std::get<Expr>(in_force.entity).operands.push_back(read_variable(context, variable));
+  std::get<Expr>(in_force.entity).operands.push_back(read_variable(context, index));
 }
 
-bool is_tied(const Context& context, const Group& group) {
-  const Names& names = context.names;
-  if (!names.tie || names.tied == Names::Tied::none) return false;
-  if (names.tied == Names::Tied::all_groups) return agree(group.shape, names.tie->field.shape);
-  return (group.shape.is_generic || (names.tie->has_named_records && !has_cells(context, group))) &&
-         has_field(context, group, names.tie->field);
-}
+bool has_tied_index(const Context& context) { return !tied_indices(context).empty(); }
 
-Takes taken_by(Context& context, const std::function<void()>& check) {
-  Takes takes = Takes::nothing;
-  {
-    const Temporarily afresh(context.taken, Takes::nothing);
-    check();
-    takes = context.taken;
-  }
-  note_taken(context, takes);
-  return takes;
-}
-
-void note_holders(Context& context, const Syntax& pattern, Takes takes) {
-  if (!context.names.tie) return;
-  if (pattern.kind == Kind::tuple)
-    for (const Syntax& part : pattern.operands) note_holders(context, part, takes);
-  if (pattern.kind != Kind::name || pattern.meanings.empty()) return;
-  for (Scope& scope : context.names.scopes)
-    if (const auto found = scope.find(pattern.meanings.front()); found != scope.end())
-      found->second.takes = std::max(found->second.takes, takes);
-}
-
-bool has_field_index(const Context& context) {
-  return (context.names.tie && context.names.tie->is_certain) ||
-         find_local(context, context.field_indices);
-}
-
-bool has_field_index(const Context& context, const Group& group) {
-  const auto is_own = [&](const TiePointer& tie) {
-    return tie && tie->is_certain &&
-           relation_to(context, group.shape, names_in(context, group), tie->field) !=
-               Relation::unrelated;
-  };
-  if (context.names.tie) return is_own(context.names.tie);
-  return std::ranges::any_of(indices_in_force(context), [&](VariableId index) {
-    return is_own(context.variables[index].tie);
-  });
-}
-
-bool names_index_in_force(const Context& context, const Syntax& written) {
-  const std::vector<VariableId> in_force = indices_in_force(context);
-  return !in_force.empty() && follows_index(named_in(context, written).values, in_force);
+bool names_tied_index(const Context& context, const Syntax& written) {
+  return !tied_indices_in(context, written).empty();
 }
 
 void require_one_element(Context& context, const Group& group, Span use) {
-  if (context.domains.empty()) return;
+  if (context.domains.empty() || !group.shape.is_generic) return;
   for (const VariableId index : context.domains.back().indices)
     if (const VariableFacts& facts = context.variables[index];
-        facts.tie && group.shape.is_generic && has_field(context, group, facts.tie->field) &&
+        facts.tie && facts.tie->is_own && facts.dimension.name == 0 &&
         facts.dimension.bounds != value_numbers(context, point_region().box)[0])
       throw Mistake("several-fields", use,
                     "one field of {} is a number, so its region cannot be moved or resized",
@@ -259,97 +148,93 @@ void require_one_element(Context& context, const Group& group, Span use) {
           .help("declare that field as an array over `[0..1]`");
 }
 
-void refuse_two_records(const Context& context, Span use) {
-  throw Mistake("several-fields", use,
-                "{} reads two records over different regions, each at an index of one field",
-                quote(context, use))
-      .help("read the outer one outside the reduction, or write this for each field");
+TiePointer tie_of_call(const Context& context, const Syntax& call) {
+  if (context.names.tie) return context.names.tie;
+  if (const std::vector<VariableId> indices = tied_indices_in(context, call); !indices.empty())
+    return context.variables[indices.front()].tie;
+  for (const Syntax& argument : std::span(call.operands).subspan(1))
+    if (const auto field = field_of(context, argument); field && field->is_for_one_array)
+      return std::make_shared<const Tie>(Tie{field->shape});
+  return nullptr;
 }
 
-TiePointer tie_of(const Context& context, const Expr& value) {
-  TiePointer best;
-  find_tie(context, value, indices_in_force(context), best);
-  return best;
+void refuse_group_in_tied_function(const Context& context, const Group& group) {
+  if (!context.names.tie) return;
+  // The caller picks the field of a parameter, as it does that of a generic.
+  const bool is_passed = group.shape.is_generic ||
+                         (group.source->kind == Kind::name && !group.source->meanings.empty() &&
+                          find_local(context, group.source->meanings.front()));
+  const Shape shape = as_generic(group.shape, is_passed);
+  refuse(context, group.source->span, group.shape,
+         "this function is called with an index or an element of one field",
+         cure_for_each_field(context, *group.source, shape),
+         "compute this outside the function, and name it with `let`");
 }
 
-TiePointer tie_of_new(const Context& context, Origin origin, const Expr* value) {
-  const TiePointer& own = context.names.tie;
-  if (!own || origin == Origin::index) return nullptr;
-  if (const TiePointer tie = value ? tie_of(context, *value) : nullptr)
-    return std::make_shared<const Tie>(Tie{.field = tie->field,
-                                           .is_certain = own->is_certain && tie->is_certain,
-                                           .free_parts = free_parts_of(context, *value)});
-  // Anything may be assigned to it later.
-  return origin == Origin::variable ? std::make_shared<const Tie>(Tie{own->field, false}) : nullptr;
+void require_within_field(const Context& context, const Syntax& reduction, const Syntax* bracket,
+                          const Expr& fold, const Domain& domain) {
+  const std::optional<Field> field = field_of(context, reduction);
+  if (!field) return;
+  std::vector<VariableId> own = tied_indices(context);
+  std::erase_if(own, [&](VariableId index) { return !context.variables[index].tie->is_own; });
+  const auto is_run_along = [&](VariableId outer) {
+    return std::ranges::any_of(domain.indices, [&](VariableId inner) {
+      return run_along_one_dimension(context, outer, inner);
+    });
+  };
+  const auto reads_own = [&](const Expr& part) {
+    return part.op == Op::variable && std::ranges::count(own, VariableId(part.id)) > 0;
+  };
+  if (bracket && find_expr(fold, reads_own) &&
+      (!field_of(context, *bracket) || std::ranges::any_of(own, is_run_along)))
+    return;
+  refuse(context, reduction.span, field->shape,
+         "a reduction stays within a field only if it has that field's region in brackets, and "
+         "uses an index of that region",
+         cure_for_each_field(context, reduction, field->shape), "combine the fields' results");
 }
 
-bool names_field_index(const Context& context, const Syntax& written) {
-  if (indices_in_force(context).empty()) return false;
-  const Given given = named_in(context, written);
-  const TiePointer tie = tie_of(context, given.values);
-  return tie && tie->is_certain && given.has_generic_group(context, tie->field);
+void require_every_dimension(const Context& context, const Syntax& total, const FormulaType& type,
+                             std::size_t field, const Domain& domain) {
+  if (context.names.module->is_library || !type.is_for_one_array() ||
+      std::ssize(domain.indices) >= type.ranks[field])
+    return;
+  refuse(context, total.span, *type.shape, "it runs along only some of their dimensions",
+         cure_for_each_field(context, total, *type.shape),
+         "copy that part first, as in `[k in R] column = x[k, j]`, and reduce the copy");
 }
 
-void require_certain(const Context& context, const Tie& tie, Span use) {
-  if (!tie.is_certain)
-    throw Mistake("several-fields", use, "{} could be meant for one field, or for all",
-                  quote(context, use))
-        .note("it is used with an element of one field, or with a `var` that may hold its index")
-        .help(
-            "for the one field, pass the index too; for all, compute this first, outside the "
-            "function");
+void note_total(Context& context, const Syntax& total, const Shape& shape) {
+  if (shape.is_generic) context.routine.total = shape;
+  if (FormulaType* type = context.names.typing;
+      type && !type->total && !context.names.module->is_library)
+    type->total = {total.span, shape, cure_for_each_field(context, total, shape)};
 }
 
-void tie_call(Context& context, FunctionName& callee, Arguments& arguments, Span call) {
-  const std::vector<VariableId> in_force = indices_in_force(context);
-  if (in_force.empty()) return;
-  const Given given = given_to(callee, arguments);
-  const TiePointer found = tie_among(context, given, in_force, call);
-  if (!found) return;
-  const bool has_index = follows_index(given.values, in_force) ||
-                         (context.names.tie && context.names.tie->is_certain && found->is_certain);
-  const Field& field = found->field;
-  const bool is_generic = given.has_generic_group(context, field);
-  const bool may_see_group = !given.groups.empty() || !callee.module->is_library;
-  if (!is_generic && !(has_index && may_see_group)) return;
-  callee.tie = std::make_shared<const Tie>(Tie{field, has_index, in_force});
-  std::ranges::copy(given.values.operands, std::back_inserter(context.tied_arguments));
-  // A parameter that is one array can only mean the one field.
-  for (std::size_t i = 0; i < arguments.size(); ++i) {
-    std::optional<ArrayExpr>& argument = arguments[i];
-    const syntax::TypeExpr& type = callee.syntax->parameters[i].type;
-    if (!argument || type.kind != syntax::TypeExpr::Kind::array) continue;
-    const Group* group = group_in(*argument);
-    if (!group || !group->shape.is_generic || has_generic_region(*callee.syntax, type)) continue;
-    const Temporarily inside(context.names, names_around(callee));
-    if (is_tied(context, *group)) argument->entity = one_field(context, *group, argument->span);
+void refuse_total_at_one_field(const Context& context, const FormulaType& type) {
+  if (type.total && type.shape && type.is_for_one_array())
+    refuse(context, type.total->span, type.total->shape,
+           "it stands in a formula that is computed for one field at a time",
+           type.total->for_each_field, "name it first with `let`");
+}
+
+std::string spell_for_each_field(const Context& context, const Syntax& written,
+                                 const Shape& shape) {
+  std::map<std::size_t, const Group*, std::greater<>> groups;
+  find_groups(context, written, shape, groups);
+  if (groups.empty()) return "this with that field's arrays";
+  const std::string_view text =
+      std::string_view(context.program.sources[written.span.file].text)
+          .substr(written.span.begin, written.span.end - written.span.begin);
+  std::vector<std::string> formulas;
+  for (std::size_t field = 0; field < count_fields(shape); ++field) {
+    std::string formula(text);
+    for (const auto& [end, group] : groups)
+      if (end > written.span.begin && end <= written.span.end)
+        formula.insert(end - written.span.begin, suffixes_of(group->shape)[field]);
+    formulas.push_back("`" + formula + "`");
   }
-}
-
-TiePointer inherited_tie(const Context& context, const FunctionName& callee,
-                         const Arguments& arguments) {
-  const TiePointer& own = context.names.tie;
-  if (callee.tie || !own || !own->is_certain || context.names.tied == Names::Tied::none ||
-      !given_to(callee, arguments).has_generic_group(context, own->field))
-    return nullptr;
-  return std::make_shared<const Tie>(Tie{own->field, true, own->indices, true});
-}
-
-std::string key_of_ties(const Context& context, const TiePointer& tie, std::span<const Expr> values,
-                        std::span<const DimensionName> passed) {
-  std::string key =
-      fmt::format("{} {} {:d}{:d}{:d}:", shape_key(tie->field.shape), tie->field.number,
-                  tie->is_certain, tie->is_inherited, tie->has_named_records);
-  for (const auto& names : tie->field.names) key += fmt::format("{};", fmt::join(names, ","));
-  for (const DimensionName name : passed)
-    key += is_field_dimension(context, name, tie->field) ? '+' : '-';
-  for (const Expr& value : values) {
-    const TiePointer own = tie_of(context, value);
-    key += own ? fmt::format("{} {:d} {};", own->field.number, own->is_certain,
-                             fmt::join(free_parts_of(context, value), ","))
-               : ";";
-  }
-  return key;
+  return fmt::format("{}", fmt::join(formulas, " and "));
 }
 
 }  // namespace tessel::check

@@ -1,64 +1,52 @@
-// In `[i in R] y = ...`, where R has a region for each field, `i` is an index of one field.
+// The one rule for what could be meant for one field of a group, or for all: it is refused.
 //
-// One rule follows from that: a reduction or a call that uses such an index stays within its field,
-// and one that does not covers all the fields. A function that is given the index is *tied* to the
-// field, and the rule holds inside it too. So `x[k] / sum(x)` means the same there as written out.
+// In `[i in R] y = ...`, where R has a region for each field, the work is at one field, and `i` is
+// *tied* to it. So is a function that is called with `i`, or with an element of a generic group. A
+// *total* is a reduction or a `size` that covers all the fields.
+//
+//   sum[j in R](w(i, j) * x[j])   runs along the field's own region from its own index, so it stays
+//                                 within that field. No other reduction over fields may use `i`.
+//   x - mean(x)                   has a total in the work at one field. `let` must name it first.
+//   mean[k in R](x[k, s])         is a total that leaves out a dimension.
+//   f(x, i)                       is tied, and may use a group only by naming a field: `x.vp[k]`.
+//
+// The library is written for groups as long vectors, so its totals are taken as they stand.
 #pragma once
 
-#include "front/check/binding.h"
+#include "front/check/context.h"
 
 namespace tessel::check {
 
 /// Whether the bracket has a region of each field, as with a generic whose array is a group.
 bool names_several_regions(Context& context, const Syntax& written);
 
-/// Ties `variable`, which runs over `region`, to that region's field if it has one. An index is
-/// then in force until the end of the innermost scope.
-void tie_to_region(Context& context, VariableId variable, const Syntax& region, DimensionName name);
-/// The same for an index that runs along another, as in `sum[i](...)`.
-void tie_index(Context& context, VariableId variable, TiePointer tie);
-/// Whether the group stands for the field that the present function is tied to.
-bool is_tied(const Context& context, const Group& group);
-/// Whether an index of one field is in force, or has been given to the present function.
-bool has_field_index(const Context& context);
-
-/// The same, if it may be one of this group's fields.
-bool has_field_index(const Context& context, const Group& group);
-/// Whether `written` names such an index, or a function that has captured one.
-bool names_index_in_force(const Context& context, const Syntax& written);
+/// The tie of an index along the dimension `name`, in a bracket that is of this `field`.
+TiePointer tie_along(const Field& field, DimensionName name);
+/// Unless `tie` is null, the index is in force until the end of the innermost scope.
+void tie_index(Context& context, VariableId index, TiePointer tie);
+bool has_tied_index(const Context& context);
+/// Whether `written` names a tied index, or a function that has captured one.
+bool names_tied_index(const Context& context, const Syntax& written);
 /// Throws if a field that is a number would be read at several indices, as in `grow(R, 1)`.
 void require_one_element(Context& context, const Group& group, Span use);
 
-/// What the code that `check` checks takes of the field that a function is tied to: by reading a
-/// group, through a name, or in a call. A tuple beside the field's elements is shared out.
-Takes taken_by(Context& context, const std::function<void()>& check);
-inline void note_taken(Context& context, Takes takes) {
-  context.taken = std::max(context.taken, takes);
-}
-/// The names in `pattern` have been given a value that `takes` this much.
-void note_holders(Context& context, const Syntax& pattern, Takes takes);
+/// Null unless the call is made at one field.
+TiePointer tie_of_call(const Context& context, const Syntax& call);
+/// Throws if the present function is tied, since its formula is about to go by the group's fields.
+void refuse_group_in_tied_function(const Context& context, const Group& group);
 
-/// Null unless the value depends on an index of one field.
-TiePointer tie_of(const Context& context, const Expr& value);
-/// That of a variable which is made of `value`, if it has one.
-TiePointer tie_of_new(const Context& context, Origin origin, const Expr* value);
+/// Of a `reduction` that names a tied index, and has been checked for one field as this `fold`.
+void require_within_field(const Context& context, const Syntax& reduction, const Syntax* bracket,
+                          const Expr& fold, const Domain& domain);
+/// Of a total of this `type`, which runs over `domain` for one `field`.
+void require_every_dimension(const Context& context, const Syntax& total, const FormulaType& type,
+                             std::size_t field, const Domain& domain);
+/// Notes that the present formula, and its function, have a total of groups with this shape.
+void note_total(Context& context, const Syntax& total, const Shape& shape);
+/// Of a formula that has been typed.
+void refuse_total_at_one_field(const Context& context, const FormulaType& type);
 
-/// Whether `written` names both an index of one field and a group over a generic region.
-bool names_field_index(const Context& context, const Syntax& written);
-/// Throws unless `use` is surely meant for the one field.
-void require_certain(const Context& context, const Tie& tie, Span use);
-
-[[noreturn]] void refuse_two_records(const Context& context, Span use);
-
-/// Ties `callee` to a field, if it gets an index of that field: as an argument, or by what it, or a
-/// function among them, has captured.
-void tie_call(Context& context, FunctionName& callee, Arguments& arguments, Span call);
-/// In a tied function, `at(x, 0)` is of that field, as `x[0]` is. Gives the tie to try for such a
-/// call. It does not suit a function that computes whole arrays, or prints.
-TiePointer inherited_tie(const Context& context, const FunctionName& callee,
-                         const Arguments& arguments);
-/// Equal for calls whose values are tied alike.
-std::string key_of_ties(const Context& context, const TiePointer& tie, std::span<const Expr> values,
-                        std::span<const DimensionName> passed);
+/// `written` once for each field, as a message shows it: "`f(m.vp)` and `f(m.vs)`".
+std::string spell_for_each_field(const Context& context, const Syntax& written, const Shape& shape);
 
 }  // namespace tessel::check

@@ -46,9 +46,8 @@ FieldStore check_field_store(Context& context, const syntax::Assign& statement) 
   // Without a prefix, the statement runs over the target's region if the target is a whole array.
   std::optional<Pushed<Domain>> domain;
   if (context.domains.empty()) domain.emplace(context.domains);
-  Operand target{&statement.target, check_place(context, statement.target)};
+  Operand target{&statement.target, check_place(context, statement.target), true};
   if (domain && !(*domain)->region) domain.reset();
-  const Temporarily whole(context.names.wants_tuple, target.value.type.kind == Type::Kind::tuple);
   Operand value{&statement.value, check_value(context, statement.value)};
   if (const FormulaType* type = context.names.typing;
       type && type->shape && !field_of(context, statement.target))

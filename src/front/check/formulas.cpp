@@ -21,9 +21,10 @@ std::vector<DimensionName> dimension_names(const Context& context, const ArrayEx
 }
 
 void note_names(const Context& context, const Group& group, FormulaType& type) {
-  FieldNames names = names_in(context, group);
-  type.names.resize(names.size());
-  for (std::size_t field = 0; field < names.size(); ++field) type.names[field].merge(names[field]);
+  type.names.resize(group.fields->size());
+  for (std::size_t field = 0; field < type.names.size(); ++field)
+    for (const DimensionName name : dimension_names(context, (*group.fields)[field]))
+      type.names[field].insert(name);
   if (!group.shape.is_generic) return;
   const std::vector<DimensionName> last = dimension_names(context, group.fields->back());
   for (const DimensionName name : dimension_names(context, group.fields->front()))
@@ -93,6 +94,7 @@ void add_group(Context& context, const Group& group, Takes takes, Span span) {
     throw Mistake("several-fields", span, "{} has the fields `{}`, but only one can go here",
                   quote(context, span), spell(group.shape))
         .help(fmt::format("pick one, as with `{}`", suffixes_of(group.shape)[0]));
+  refuse_group_in_tied_function(context, group);
   type->parts[group.source].takes = takes;
 
   const Shape earlier = type->shape.value_or(group.shape);
@@ -108,23 +110,8 @@ void add_group(Context& context, const Group& group, Takes takes, Span span) {
 
 Entity take_field(Context& context, const Group& group, Takes takes, Span span) {
   if (group.field) return computed(context, (*group.fields)[*group.field]);
-  if (is_tied(context, group)) {
-    require_certain(context, *context.names.tie, span);
-    note_taken(context, takes);
-    return computed(context, (*group.fields)[context.names.tie->field.number]);
-  }
   add_group(context, group, takes, span);
   return computed(context, group.fields->front());
-}
-
-/// Whether a tied function's formula, such as `x[k] * weights[k]`, has its field's elements beside
-/// a whole group. As in the statement that calls it, that group then gives the same field.
-bool mixes_fields(const Context& context, const FormulaType& type) {
-  const Names& names = context.names;
-  return names.tie && !names.tie->has_named_records && names.tied == Names::Tied::generic_groups &&
-         context.taken == Takes::elements && type.shape &&
-         agree(*type.shape, names.tie->field.shape) &&
-         !(type.formula && type.formula->kind == Syntax::Kind::tuple);
 }
 
 /// A mistake may come of taking `(0, b)` for one array, before the group beside it was met.
@@ -143,11 +130,8 @@ void find_type(Context& context, FormulaType& type, const std::function<void()>&
   // What a tuple is may show only to its right, as in `(0, b) * m`. That can change how the next
   // one is read, so typing goes on until no more are found.
   std::set<const Syntax*> separate;
-  const Temporarily tied(context.names.tied, context.names.tied);
   const auto has_news = [&] {
-    const bool mixes = mixes_fields(context, type);
-    if (mixes) context.names.tied = Names::Tied::all_groups;
-    return std::exchange(separate, type.separate_tuples) != type.separate_tuples || mixes;
+    return std::exchange(separate, type.separate_tuples) != type.separate_tuples;
   };
   const auto is_settled = [&] {
     const std::size_t failures = context.failures;
@@ -160,15 +144,15 @@ void find_type(Context& context, FormulaType& type, const std::function<void()>&
     }
     return !has_news();
   };
-  taken_by(context, [&] {
-    while (!keep_if(context, is_settled)) {
-      type.separate_tuples = separate;
-      if (would_pass(context, check)) continue;
-      type.separate_tuples.clear();  // A function takes only tuples.
-      check();
-      break;
-    }
-  });
+  while (!keep_if(context, is_settled)) {
+    type.separate_tuples = separate;
+    if (would_pass(context, check)) continue;
+    type.separate_tuples.clear();  // A function takes only tuples.
+    check();
+    break;
+  }
+  refuse_total_at_one_field(context, type);
+  if (outer && !outer->total) outer->total = type.total;
   for (const auto& [written, part] : type.parts)
     if (outer && part.made) outer->parts[written].made = part.made;
 }
@@ -231,15 +215,6 @@ void take_only_dimension(Context& context, const Syntax& written, DimensionName 
     type->parts[taker].takes = Takes::shared_dimension;
 }
 
-FieldNames names_in(const Context& context, const Group& group) {
-  FieldNames names;
-  for (const ArrayExpr& field : *group.fields) {
-    const std::vector<DimensionName> own = dimension_names(context, field);
-    names.emplace_back(own.begin(), own.end());
-  }
-  return names;
-}
-
 std::optional<Field> field_of(const Context& context, const Syntax& written) {
   const Syntax* taker = find_taker(context, written, Takes::region);
   if (!taker) return std::nullopt;
@@ -263,7 +238,7 @@ Entity once_for_all_fields(Context& context, const Syntax& written,
   const std::size_t emitted = context.out->size();
   Entity entity = check();
   if (context.names.typing && context.out->size() > emitted && !field_of(context, written) &&
-      !uses_outer_index(context, {entity}) && !names_index_in_force(context, written))
+      !uses_outer_index(context, {entity}) && !names_tied_index(context, written))
     context.names.typing->parts[&written].made = std::make_shared<const Entity>(entity);
   return entity;
 }

@@ -54,8 +54,6 @@ void take_only_regions(Context& context, const Syntax& written);
 /// Notes that only this dimension is wanted of `written`. All the fields may share it.
 void take_only_dimension(Context& context, const Syntax& written, DimensionName name);
 
-FieldNames names_in(const Context& context, const Group& group);
-
 /// The field that `written` is of, if it differs by field. While a formula is being typed, this
 /// knows only of the parts that have been checked.
 std::optional<Field> field_of(const Context& context, const Syntax& written);

@@ -8,7 +8,6 @@
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
-#include "front/check/field_regions.h"
 #include "front/check/group_results.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
@@ -179,16 +178,12 @@ void check_instance(Context& context, FunctionName function, CallBinding binding
   Temporarily sizes(context.sizes_may_be_unknown, false);
   tree::Function checked{written.name.text, written.name.span};
   const Temporarily tie(context.names.tie, function.tie);
-  const Temporarily taken(context.taken, Takes::nothing);
-  if (function.tie) instance.takes = Takes::elements;  // For recursive calls.
   const std::vector<Entity> hidden = receive_hidden(context, checked, binding);
   receive_captures(context, function.captures, binding, hidden);
   Temporarily names(context.names, names_around(function));
   checked.body = collect(context, [&] {
     declare_parameters(context, checked, written, binding);
     instance.own_names = passed_names(binding, written, context.names.scopes.back());
-    note_passed_names(context, instance.own_names,
-                      passed_names(binding, written, binding.names.scopes.back()));
     if (written.result) declare_result(context, *written.result);
   });
   std::vector<Expr> inouts;
@@ -211,12 +206,7 @@ void check_instance(Context& context, FunctionName function, CallBinding binding
   const std::size_t failures = context.failures;
   for (tree::Stmt& statement : check_body(context, written.body, written.name.span))
     checked.body.push_back(std::move(statement));
-  if (function.tie && function.tie->is_inherited &&
-      (tree::has_statement<tree::Parallel>(checked.body) ||
-       tree::has_statement<tree::DeclareArray>(checked.body) ||
-       tree::has_statement<tree::Print>(checked.body)))
-    throw Mistake();
-  if (function.tie) instance.takes = context.taken;
+  instance.total = context.routine.total;
   instance.result = context.routine.result;
   add_result_parameters(context, *instance.result, checked);
   return_inouts(checked, inouts);
@@ -303,9 +293,7 @@ void convert_results(Context& context, tree::Block& body, const Type& type) {
 Instantiation& instantiate(Context& context, FunctionName function, const CallBinding& binding,
                            Span use, Called called) {
   const InstanceKey key{function.syntax, binding.key + (called == Called::once ? "" : "each")};
-  const auto passed = passed_names(binding, *function.syntax, binding.names.scopes.back());
-  if (Instantiation* known =
-          find_instance(context, context.functions, key, values_of(binding), passed)) {
+  if (Instantiation* known = find_instance(context, context.functions, key, values_of(binding))) {
     known->called_recursively |= !known->finished;
     for (VariableId parameter : known->parameters)
       context.variables[parameter].passed_recursively |= !known->finished;
@@ -353,9 +341,6 @@ void check_return(Context& context, const syntax::Return& statement, Span span) 
   Temporarily domains(context.domains, {});
   if (routine.result && routine.result->group)
     return return_group(context, check_group(context, *statement.value), span);
-  const Temporarily as_tuple(
-      context.names.wants_tuple,
-      routine.result && !routine.returned && routine.result->type->kind == Type::Kind::tuple);
   if (routine.result && routine.result->rank == 0)
     return return_value(context, check_entity(context, *statement.value), statement.value->span);
   ArrayExpr whole = check_fields(context, *statement.value, routine.result_region);

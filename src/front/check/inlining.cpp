@@ -7,9 +7,7 @@
 #include "front/check/element_prints.h"
 #include "front/check/evaluations.h"
 #include "front/check/expressions.h"
-#include "front/check/field_indices.h"
 #include "front/check/names.h"
-#include "front/check/shared_tuples.h"
 #include "front/check/specialise.h"
 #include "front/check/statements.h"
 #include "front/check/types.h"
@@ -94,19 +92,12 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
   Pushed scope(context.names.scopes);
   for (const syntax::Stmt& statement : lets) {
     const auto& let = std::get<syntax::Declare>(statement.node);
-    const Temporarily whole(context.names.wants_tuple,
-                            context.names.tie && declares_tuple(context, let));
-    Expr value;
-    const Takes takes = taken_by(context, [&] { value = check_value(context, *let.value); });
+    Expr value = check_value(context, *let.value);
     if (let.type) value = coerce(context, std::move(value), check_type(context, *let.type), "this");
     if (may_print(context, value))
       evaluations.require(std::exchange(value, silenced(context, value)));
-    for (const Syntax* pattern : let.patterns()) {
-      name_parts(context, *pattern, value, evaluations);
-      note_holders(context, *pattern, takes);
-    }
+    for (const Syntax* pattern : let.patterns()) name_parts(context, *pattern, value, evaluations);
   }
-  context.names.wants_tuple = function.result && result.type->kind == Type::Kind::tuple;
   Expr value = coerce(context, check_value(context, *last->value), *result.type, "the result");
   value = with_source(bounded(std::move(value)), Expr::Source::passed);
   return bounded(evaluations.ensure_in(std::move(value)), 2 * kMostNodes);

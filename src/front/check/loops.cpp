@@ -6,7 +6,6 @@
 #include "front/check/each.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
-#include "front/check/field_indices.h"
 #include "front/check/independent_loops.h"
 #include "front/check/names.h"
 #include "front/check/reduction_uses.h"
@@ -31,7 +30,6 @@ tree::Loop::Counter declare_counter(Context& context, const syntax::Loop::Counte
                                     Expr range) {
   const VariableId counter =
       new_variable(context, written.name, Type::integer(), Origin::counter, &range);
-  tie_to_region(context, counter, written.range, 0);
   declare(context, written.name, read_variable(context, counter));
   return {counter, std::move(range), written.reverse};
 }

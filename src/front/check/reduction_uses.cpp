@@ -7,15 +7,12 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/field_indices.h"
-#include "front/check/field_regions.h"
 #include "front/check/groups.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/reductions.h"
 #include "front/check/regions.h"
 #include "front/check/serial.h"
-#include "front/check/shared_tuples.h"
-#include "front/check/used_names.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {
@@ -106,34 +103,6 @@ bool is_small(const std::optional<ArrayExpr>& argument) {
   return value && value->type.kind == Type::Kind::small;
 }
 
-/// In `sum[i in region_of(m)](f(m, i))`, a result with the fields' names gives each its part.
-void keep_own_part(ArrayExpr& input, const Field& field) {
-  Expr* value = std::get_if<Expr>(&input.entity);
-  if (value == nullptr) return;
-  const Shape own = top_shape_of(value->type);
-  if (!own.names.empty() && own.names == field.shape.names)
-    *value = part_for(field, std::move(*value), Type::real());
-}
-
-bool may_hold_cell(const Type& type, const Shape& shape) {
-  const auto holds = [&](const Type& part) { return may_hold_cell(part, shape); };
-  return type.kind == Type::Kind::tuple &&
-         (agree_at_top(top_shape_of(type), shape) || std::ranges::any_of(type.fields, holds));
-}
-
-/// A cell that is left whole in an input would be counted once for each field.
-void refuse_whole_cells(const Context& context, const Syntax& written, const Type& type,
-                        const Shape& shape) {
-  if (written.kind == Kind::tuple && written.operands.size() == type.fields.size()) {
-    for (std::size_t i = 0; i < type.fields.size(); ++i)
-      refuse_whole_cells(context, written.operands[i], type.fields[i], shape);
-  } else if (may_hold_cell(type, shape)) {
-    throw Mistake("several-fields", written.span, "{} could be meant for one field, or for all",
-                  quote(context, written.span))
-        .help("write the read in place of the call, as in `m[i]`, or reduce each field by itself");
-  }
-}
-
 /// Whether the use is a formula of its own, and so gives one result for any groups that it meets.
 enum class Joining { nothing, fields };
 
@@ -158,22 +127,9 @@ CheckedUse check_use(Context& context, const Syntax& call, Form form,
   Pushed domain(context.domains, {.is_reduction = true});
   const Syntax* key = use.bracket ? check_domain(context, *use.bracket) : nullptr;
   const auto inputs = for_caller(context, signature_of(*reduction), written.inputs);
-  const Takes takes = taken_by(context, [&] {
-    for (auto& input :
-         check_arguments(context, written.name, inputs, use.inputs, call.span, "input"))
-      arguments.push_back(std::move(input));
-  });
+  for (auto& input : check_arguments(context, written.name, inputs, use.inputs, call.span, "input"))
+    arguments.push_back(std::move(input));
   const bool joins_fields = joining == Joining::fields && field_of(context, call);
-  if (joins_fields && takes == Takes::part_of_tuple)
-    for (auto& input : std::span(arguments).subspan(written.parameters.size())) {
-      if (!input) continue;
-      const Field field = *field_of(context, call);
-      keep_own_part(*input, field);
-      const auto source = std::ranges::find(use.inputs, input->span, &Syntax::span);
-      if (const Expr* value = std::get_if<Expr>(&input->entity))
-        refuse_whole_cells(context, source == use.inputs.end() ? call : *source, value->type,
-                           field.shape);
-    }
   if (!domain->region && joins_fields && std::ranges::none_of(arguments, is_small))
     close_domain(context, *domain, point_region(), call.span);
   if (!domain->region)
@@ -303,56 +259,8 @@ bool suits_pairs(Context& context, const Syntax& call) {
   });
 }
 
-/// Of a reduction of this `type`, which uses an index of one field.
-bool stays_within_field(const Context& context, const FormulaType& type, const Tie& tie, Span use) {
-  const Relation relation = relation_to(context, *type.shape, type.names, tie.field);
-  if (relation == Relation::unclear && tie.is_certain)
-    throw Mistake("several-fields", use, "{} could be meant for one field, or for all",
-                  quote(context, use))
-        .note("it uses an index of one field, and its regions may or may not be that index's")
-        .help(
-            "for the one field, pass both records as parameters over one generic region; for all, "
-            "reduce each field by itself");
-  if (relation == Relation::same) require_certain(context, tie, use);
-  return relation == Relation::same;
-}
-
-/// In a tied function, `let top = max[Grid](x)` holds one field's result, and not the others'.
-void refuse_names_of_one_field(const Context& context, const Syntax& call,
-                               const FormulaType& type) {
-  const TiePointer& tie = context.names.tie;
-  if (!tie || relation_to(context, *type.shape, type.names, tie->field) == Relation::unrelated)
-    return;
-  for (const auto& [id, use] : used_names(context, call))
-    if (const Symbol* symbol = find_local(context, id);
-        symbol && symbol->takes >= Takes::region && !std::holds_alternative<Group>(symbol->entity))
-      throw Mistake("several-fields", call.span,
-                    "{} covers all the fields, but uses a name whose value is of only one",
-                    quote(context, call.span))
-          .help("write that name's formula in its place, or reduce each field by itself");
-}
-
-/// Whether an input reads, without subscripts, a record that no index in force belongs to.
-bool runs_over_other_record(const Context& context, const Syntax& written) {
-  if (written.kind == Kind::name) {
-    const Symbol* symbol = find_symbol(context, name_of(written), NameKind::anything);
-    const Group* group = symbol ? std::get_if<Group>(&symbol->entity) : nullptr;
-    return group && !has_field_index(context, *group) &&
-           (takes_elements(context, written) || is_tied(context, *group));
-  }
-  if (written.kind == Kind::subscript || written.kind == Kind::field ||
-      (written.kind == Kind::call && is_reduction_use(context, written)))
-    return false;
-  return std::ranges::any_of(
-      written.operands, [&](const Syntax& part) { return runs_over_other_record(context, part); });
-}
-
-/// One result for all the fields of any groups in the reduction. Nothing if it uses an index of one
-/// field, as in `[i in R] y = sum[j in R](w(i, j) * x[j])`, and so belongs to that field.
-std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, FormulaType::Kind kind) {
-  const Temporarily all(context.names.tied, Names::Tied::none);
-  const Temporarily of_no_field(context.taken, Takes::nothing);
-  const std::size_t first_own = context.variables.size(), earlier = context.tied_arguments.size();
+/// One result for all the fields of any groups in the reduction.
+Expr fold_all_fields(Context& context, const Syntax& call, FormulaType::Kind kind) {
   FormulaType type{kind};
   std::vector<CheckedUse> fields = check_each_field(
       context, call, type,
@@ -361,19 +269,9 @@ std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, Formul
   if (std::ranges::none_of(type.parts, goes_by_field))
     return result_of(context, std::move(fields[0]), call.span);
   const FormulaType* outer = context.names.typing;
-  // To pass an index is to use it, even if nothing is left of it once the call is written out.
-  const auto is_own = [&](const Expr& part) {
-    return part.op == Op::variable && part.id >= first_own;
-  };
-  std::vector<const Expr*> used;
-  for (const Expr& argument : std::span(context.tied_arguments).subspan(earlier))
-    if (!find_expr(argument, is_own)) used.push_back(&argument);
-  for (const CheckedUse& field : fields) used.push_back(&field.fold);
-  for (const Expr* value : used)
-    if (const TiePointer tie = tie_of(context, *value);
-        tie && stays_within_field(context, type, *tie, call.span))
-      return std::nullopt;
-  refuse_names_of_one_field(context, call, type);
+  for (std::size_t field = 0; field < fields.size(); ++field)
+    require_every_dimension(context, call, type, field, fields[field].domain);
+  note_total(context, call, *type.shape);
   // In code over a generic region, a named tuple too would be an array of pairs for one array.
   if ((type.nested_tuple && suits_pairs(context, call)) ||
       std::ranges::all_of(type.shape->parts, &Shape::is_generic))
@@ -386,27 +284,6 @@ std::optional<Expr> fold_all_fields(Context& context, const Syntax& call, Formul
   result = define(context, {"", call.span}, std::move(result));
   context.variables[VariableId(result.id)].is_early = true;
   return result;
-}
-
-/// The first field of the regions that a bracket's items run over.
-std::optional<Field> field_of_bracket(Context& context, Syntax bracket) {
-  std::erase_if(bracket.operands, [](const Syntax& item) { return item.is_clause(); });
-  const auto forget_field = [](const auto& self, Syntax& part) -> void {
-    part.expansion = nullptr;
-    for (Syntax& operand : part.operands) self(self, operand);
-  };
-  forget_field(forget_field, bracket);
-  std::optional<Field> field;
-  would_pass(context, [&] {
-    FormulaType type{FormulaType::Kind::regions};
-    const Temporarily innermost(context.names.typing, &type);
-    const Temporarily all(context.names.tied, Names::Tied::none);
-    const Pushed scope(context.names.scopes);
-    const Pushed domain(context.domains, {.is_reduction = true});
-    check_domain(context, bracket);
-    field = field_of(context, bracket);
-  });
-  return field;
 }
 
 }  // namespace
@@ -424,33 +301,12 @@ bool is_reduction_use(const Context& context, const Syntax& call) {
 
 Expr check_fold(Context& context, const Syntax& call) {
   const Syntax* bracket = take_apart(call).bracket;
-  std::optional<Expr> result;
-  const auto fold_all = [&] {
+  const bool may_join = !bracket || names_several_regions(context, *bracket);
+  if (may_join && !names_tied_index(context, call))
     return fold_all_fields(context, call,
                            bracket ? FormulaType::Kind::regions : FormulaType::Kind::reduction);
-  };
-  const bool may_join = !bracket || names_several_regions(context, *bracket);
-  // An index of one field may not even suit the others.
-  const bool is_of_one_field =
-      field_of(context, call) ||
-      (may_join && names_field_index(context, call) && !would_pass(context, fold_all));
-  if (may_join && !is_of_one_field)
-    keep_if(context, [&] {
-      result = fold_all();
-      return result.has_value();
-    });
-  if (result) return std::move(*result);
-  const bool uses_index = may_join && context.names.tied != Names::Tied::none;
-  const Temporarily tied(context.names.tied,
-                         uses_index ? Names::Tied::all_groups : context.names.tied);
-  const std::optional<Field> own =
-      may_join && bracket ? field_of_bracket(context, *bracket) : std::nullopt;
   CheckedUse checked = check_as_fold(context, call, Joining::nothing);
-  const auto is_other = [&](const Syntax& input) { return runs_over_other_record(context, input); };
-  if (const TiePointer tie = tie_of(context, checked.fold);
-      tie && (bracket ? own && !are_related(context, *own, tie->field)
-                      : std::ranges::any_of(take_apart(call).inputs, is_other)))
-    refuse_two_records(context, call.span);
+  if (may_join) require_within_field(context, call, bracket, checked.fold, checked.domain);
   return result_of(context, std::move(checked), call.span);
 }
 

@@ -110,21 +110,15 @@ Expr countable(Context& context, const Expr& box, Expr count, Span span) {
 Entity size(const BuiltinCall& call) {
   Entity entity = check_entity(call.context, call.arguments[0]);
   if (const auto* group = std::get_if<Group>(&entity); group && call.arguments.size() == 1) {
-    if (has_field_index(call.context, *group) &&
-        (!call.context.names.tie || group->shape.is_generic))
-      throw Mistake("several-fields", call.span,
-                    "{} could count this field's elements, or those of all the fields",
-                    quote(call.context, call.span))
-          .help("for one field's, write `size(region_of(x))`; for all, name it first with `let`");
     Expr total = integer(0);
     const Passed whole(call.context, *group, call.arguments[0].span, "this");
-    const Temporarily all(call.context.names.tied, Names::Tied::none);
     const auto box_of_field = [&](const Syntax& one, std::size_t) {
       return region_from(call.context, check_entity(call.context, one), one.span).box;
     };
     FormulaType type;
     for (const Expr& box : check_each_field(call.context, whole.name, type, box_of_field))
       total = on_integers(Op::add, total, countable(call.context, box, volume(box), call.span));
+    note_total(call.context, call.written, group->shape);
     return total;
   }
   const Expr* value = std::get_if<Expr>(&entity);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "front/check/field_indices.h"
 #include "front/check/groups.h"
 
 namespace tessel::check {
@@ -41,33 +40,29 @@ bool is_shared_out(const Context& context, const Operand& operand, const Operand
   const Expr& tuple = operand.value;
   const Shape own = top_shape_of(tuple.type);
   if (!own.names.empty() && own.names == field.shape.names) return true;
-  if (field.is_for_one_array && !takes_elements(context, *other.written) &&
-      !(context.names.tie && other.takes == Takes::elements))
-    return false;
-  // A tied function cannot see whether `x[c] * c` is meant for a target or for a sum.
-  if (context.names.tie && operand.takes != Takes::part_of_tuple && tie_of(context, tuple))
-    return false;
+  if (field.is_for_one_array && !takes_elements(context, *other.written)) return false;
   const bool suits_fields = agree_at_top(own, field.shape);
-  if (context.names.tie && !field_of(context, *other.written) &&
-      (!suits_fields || context.names.wants_tuple))
-    return false;
   const bool is_index = follows_any_index(context, tuple);
   if (agree_at_top(own, top_shape_of(other.value.type)) &&
       depth_of(tuple.type) <= depth_of(other.value.type)) {
-    const bool makes_index =
-        std::ranges::all_of(other.value.type.fields, &Type::is_integer) &&
-        (is_index || follows_any_index(context, other.value) || tie_of(context, other.value));
+    const bool makes_index = std::ranges::all_of(other.value.type.fields, &Type::is_integer) &&
+                             (is_index || follows_any_index(context, other.value));
     if (suits_fields && !makes_index && !has_equal_parts(tuple))
       refuse_two_levels(context, tuple, field.shape);
     return false;
   }
   // No target says what type is meant in `sum[c in Grid](m * c)`.
   if (is_index && context.domains.back().is_reduction) {
-    const bool reads_cell = operand.takes == Takes::part_of_tuple;
-    if (!suits_fields || (field.shape.is_generic && !reads_cell)) return false;
+    if (!suits_fields || field.shape.is_generic) return false;
     // But in `sum[i in region_of(m)]((1, 2) * i * m)`, the tuple cannot be the index.
     if (!field.is_for_one_array || context.domains.back().indices.size() > 1)
       refuse_two_levels(context, tuple, field.shape);
+  }
+  // For one array, `x * (1, 2)` is an array of pairs. But `(a, b)` holds the fields' arrays.
+  const bool has_arrays = !is_index && find_free_index(context, tuple);
+  if (field.shape.is_generic && !other.is_target && !has_arrays) {
+    if (suits_fields) refuse_two_levels(context, tuple, field.shape);
+    return false;
   }
   return true;
 }
@@ -102,16 +97,7 @@ void keep_items_apart(FormulaType& type, const Syntax& written, bool is_argument
       keep_items_apart(type, operand, is_argument || is_call);
 }
 
-std::optional<Field> field_taken(const Context& context, const Operand& operand) {
-  if (std::optional<Field> field = field_of(context, *operand.written)) return field;
-  if (!context.names.tie || context.names.tied == Names::Tied::none ||
-      operand.takes < Takes::region)
-    return std::nullopt;
-  return context.names.tie->field;
-}
-
-}  // namespace
-
+/// The field's part of a tuple, down to the depth of the type that it stands `beside`.
 Expr part_for(const Field& field, Expr value, const Type& beside) {
   std::size_t number = field.number;
   const Span span = value.span;
@@ -128,15 +114,11 @@ Expr part_for(const Field& field, Expr value, const Type& beside) {
   return value;
 }
 
-bool declares_tuple(const Context& context, const syntax::Declare& declare) {
-  if (!declare.value || declare.value->kind == Syntax::Kind::tuple) return false;
-  return declare.pattern.kind == Syntax::Kind::tuple ||
-         (declare.type && is_tuple(context, *declare.type));
-}
+}  // namespace
 
 void share_out(Context& context, Operand& operand, const Operand& other) {
-  if (operand.value.type.kind != Type::Kind::tuple || field_taken(context, operand)) return;
-  const std::optional<Field> field = field_taken(context, other);
+  if (operand.value.type.kind != Type::Kind::tuple || field_of(context, *operand.written)) return;
+  const std::optional<Field> field = field_of(context, *other.written);
   if (!field || !is_shared_out(context, operand, other, *field)) return;
   const bool has_arrays = find_free_index(context, operand.value) != nullptr;
   operand.value = part_for(*field, std::move(operand.value), other.value.type);

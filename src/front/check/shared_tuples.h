@@ -9,14 +9,8 @@ namespace tessel::check {
 struct Operand {
   const Syntax* written;
   Expr value;
-  Takes takes = Takes::nothing;  // In a tied function: of its field.
+  bool is_target = false;
 };
-
-/// The field's part of a tuple, down to the depth of the type that it stands `beside`.
-Expr part_for(const Field& field, Expr value, const Type& beside);
-
-/// Whether the declaration says that its value is a tuple, so that none is shared out in it.
-bool declares_tuple(const Context& context, const syntax::Declare& declare);
 
 /// If `operand` is such a tuple, leaves the part that belongs to the field of `other`.
 void share_out(Context& context, Operand& operand, const Operand& other);

@@ -67,7 +67,7 @@ class Splitter {
         field_types_[i] = std::move(fields->types);
       } else if (const auto shape = shape_given(i)) {
         if (parameter.type.kind == Kind::inferred)
-          names.push_back({parameter.name, as_generic(*shape, function.tie && shape->is_generic)});
+          names.push_back({parameter.name, as_generic(*shape, false)});
         if (generic_regions(parameter.type).size() == 1) split_a_region(i, *shape);
       }
     }

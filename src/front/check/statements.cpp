@@ -11,12 +11,10 @@
 #include "front/check/element_prints.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
-#include "front/check/field_indices.h"
 #include "front/check/functions.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
 #include "front/check/reduction_uses.h"
-#include "front/check/shared_tuples.h"
 
 namespace tessel::check {
 namespace {
@@ -155,20 +153,8 @@ void require_whole_arrays(Context& context, const tree::Block& block, Span span)
 void dispatch(Context& context, const syntax::Stmt& statement) {
   const Span span = statement.span;
   match(
-      statement.node,
-      [&](const syntax::Declare& node) {
-        const Temporarily whole(context.names.wants_tuple,
-                                context.names.tie && declares_tuple(context, node));
-        const Takes takes = taken_by(context, [&] { check_declare(context, node, span); });
-        for (const Syntax* pattern : node.patterns()) note_holders(context, *pattern, takes);
-      },
-      [&](const syntax::Assign& node) {
-        const Temporarily whole(
-            context.names.wants_tuple,
-            node.target.kind == Syntax::Kind::tuple && node.value.kind != Syntax::Kind::tuple);
-        note_holders(context, node.target,
-                     taken_by(context, [&] { check_assign(context, node, span); }));
-      },
+      statement.node, [&](const syntax::Declare& node) { check_declare(context, node, span); },
+      [&](const syntax::Assign& node) { check_assign(context, node, span); },
       [&](const syntax::Evaluate& node) { check_call_statement(context, node.call); },
       [&](const syntax::Prefixed& node) { check_prefixed(context, node); },
       [&](const syntax::If& node) { check_if(context, node, span); },

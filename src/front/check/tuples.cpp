@@ -8,7 +8,6 @@
 #include "front/check/early_reads.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
-#include "front/check/field_indices.h"
 #include "front/check/groups.h"
 #include "front/check/places.h"
 #include "front/check/regions.h"
@@ -241,7 +240,6 @@ Formula check_formula(Context& context, const Syntax& written, const std::option
     return {std::move(fields[0]), has_joined && has_parts};
   }
   if (std::ranges::all_of(fields, is_value)) refuse_use_of_whole_tuple(context, written, *shape);
-  if (context.names.tie) note_taken(context, Takes::part_of_tuple);
   const bool is_generic = shape->is_generic;
   return {{.entity = join(*shape, std::move(fields)),
            .span = written.span,
