@@ -14,7 +14,7 @@ PRELUDE = """fn call_with(f: fn, k: int) { f(k) }
 fn pass_on(f: fn, k: int) { call_with(fn(less) { f(k - less) }, 0) }
 fn in_turns(f, g: fn, k: int) { f(k); pass_on(g, k + 1); f(k + 2) }
 fn add_times<R, T>(inout y: [R] T, k: int, x: [R] T) { [R] y += k * x }
-fn centred<R, T>(x: [R] T) = x - max[R](x)
+fn centred<R, T>(x: [R] T) { let most = max[R](x); return x - most }
 """
 Made = tuple[list[str], Scope] | None
 
