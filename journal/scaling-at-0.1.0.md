@@ -31,7 +31,7 @@ arithmetic lightly. It also drifts: the same 64 machines took 9 ms and, half an 
 The rival is the yardstick's, on MPICH 4.0.2 over UCX, on the same machines. Both sides save checkpoints, and
 **both sides' answers passed `check.py`**, each with the other's as its reference. Tessel is timed to its exit, which includes streaming its
 outputs to one machine; the rival only to its last line, with its outputs in pieces. Kernels were cached. `bench/machines.py` makes such runs,
-`bench/results/machines.json` holds them with their commits, and `bench/scaling.py` draws the plot.
+`bench/results/machines.json` holds them with their commits, and `bench/scaling.py` of release 0.3.0 drew the plot and fitted the model below.
 
 Seconds, as medians of three pairs taken in turn, and the range of their ratios:
 

@@ -1,5 +1,6 @@
-// count_balance WIDTH RAYS TILES TILES_A_MACHINE [STRIDE]: lays out the grid of build_rays.tsl as a
-// job would, and prints what each tile would then hold and send in an iteration.
+// count_balance WIDTH RAYS TILES TILES_A_MACHINE [STRIDE [FILE]]: lays out the grid of
+// build_rays.tsl as a job would, and prints what each tile would then hold and send in an
+// iteration. FILE gets what each machine computes and sends, for bench/whole_job to replay.
 //
 // It makes no matrix, so it takes any size on one process. The counts are exact, unless it follows
 // only one ray in STRIDE. They are those before any nonzero is displaced.
@@ -12,6 +13,7 @@
 
 #include "data/sparse/placing/sample.h"
 #include "data/sparse/placing/weighted_layout.h"
+#include "traffic.h"
 
 using namespace tessel;
 using dense::Box;
@@ -105,7 +107,7 @@ double most_over_mean(const std::vector<double>& values) {
 
 int main(int argc, char** argv) {
   if (argc < 5) {
-    fmt::print(stderr, "usage: count_balance WIDTH RAYS TILES TILES_A_MACHINE [STRIDE]\n");
+    fmt::print(stderr, "usage: count_balance WIDTH RAYS TILES TILES_A_MACHINE [STRIDE [FILE]]\n");
     return 2;
   }
   const std::int64_t width = std::stoll(argv[1]), count = std::stoll(argv[2]);
@@ -133,6 +135,7 @@ int main(int argc, char** argv) {
   std::vector<double> nonzeros(tiles), work(tiles), cheap_work(tiles), bytes(tiles);
   std::vector<double> of_machine(dense::divide_up(tiles, a_machine));  // To other machines.
   double halo_bytes = 0, ray_bytes = 0;
+  Traffic traffic(layout, tiles, a_machine);
   for (std::int64_t i = 0; i < count; i += stride) {
     const int owner = int(i * tiles / count);
     std::vector<int> machines;
@@ -148,6 +151,8 @@ int main(int argc, char** argv) {
           std::ranges::count(machines, tile / a_machine) == 0)
         machines.push_back(tile / a_machine);
     }
+    traffic.add_ray(owner / a_machine, machines, kSumBytes * double(stride),
+                    kValueBytes * double(stride));
     for (const int machine : machines) {
       of_machine[machine] += kSumBytes * double(stride);
       of_machine[owner / a_machine] += kValueBytes * double(stride);
@@ -156,6 +161,7 @@ int main(int argc, char** argv) {
   for (TileId tile; tile < tiles; ++tile) {
     work[tile] =
         nonzeros[tile] + sparse::element_cost(grid.size(), tiles) * double(boxes[tile].size());
+    traffic.add_tile(tile, work[tile]);
     cheap_work[tile] = nonzeros[tile] + kCheapCell * double(boxes[tile].size());
     for (int d = 0; d < 3; ++d) {
       Point reach{};
@@ -164,10 +170,13 @@ int main(int argc, char** argv) {
         const double sent = other == tile ? 0 : kFaceBytes * double(face.size());
         bytes[tile] += sent;
         halo_bytes += sent;
-        if (other / a_machine != tile / a_machine) of_machine[tile / a_machine] += sent;
+        if (other / a_machine == tile / a_machine) return;
+        of_machine[tile / a_machine] += sent;
+        traffic.add_face(tile, other, intersection(boxes[tile], grown(face, reach, reach)));
       });
     }
   }
+  if (argc > 6) traffic.write(argv[6]);
   const std::pair<const char*, double> figures[] = {
       {"nonzeros", all},
       {"chosen_cuts", layout.recipe().chosen.size()},

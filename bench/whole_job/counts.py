@@ -1,0 +1,115 @@
+"""Counts what the build at hand does, in small jobs on simulated machines. A busy host hardly changes a count."""
+
+from __future__ import annotations
+
+import os
+import re
+import signal
+import statistics
+import time
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
+from typing import Iterator
+
+from many_machines import PROGRAM
+from support import Tessel, events_in, wait_until, yardstick
+
+WIDTH = 128  # Of the grid whose files are counted.
+NODES = 64  # Machines, while the coordinator is timed.
+TRACED = "open,openat,statx,read,pread64,preadv,write,pwrite64,pwritev,fsync,fdatasync"
+
+
+def traced_calls(folder: Path) -> Iterator[tuple[str, str, int]]:
+    """The name, the arguments and the result of each call in the logs of `strace -ff`."""
+    for log in folder.iterdir():
+        for name, arguments, result in re.findall(r"^(\w+)\((.*)\) += (-?\d+)", log.read_text(errors="replace"), re.M):
+            yield name, arguments, int(result)
+
+
+def size_of(folder: Path) -> int:
+    return sum(path.stat().st_size for path in folder.iterdir() if path.is_file())
+
+
+def file_calls(tessel: Tessel, inputs: Path, machines: int, workers: int, iterations: int) -> Counter[str]:
+    """Of one run of the main job. A request is an open or a forced stat of an input or an output, or of a folder of theirs."""
+    folder = tessel.directory / f"{workers}-on-{machines}"
+    logs, outputs, events = folder / "calls", folder / "outputs", folder / "events"
+    logs.mkdir(parents=True)
+    tessel(*yardstick.command(inputs, outputs, 1, iterations), "-n", workers, "--simulate-machines", machines, "--job", folder / "job",
+           "--events", events, prefix=["strace", "-ff", "--seccomp-bpf", "-y", "-s", "0", "-o", logs / "of", "-e", f"trace={TRACED}"])
+    counts = Counter(saves=len(events_in(events, "saved")), output_bytes=size_of(outputs))
+    for name, arguments, result in traced_calls(logs):
+        place = "inputs" if str(inputs) in arguments else "outputs" if str(outputs) in arguments else ""
+        if "/job/scratch/" in arguments:
+            counts["scratch_bytes"] += max(result, 0) * ("write" in name)
+            counts["scratch_syncs"] += "sync" in name
+        elif place and "read" in name:
+            counts[f"read_of_{place}"] += max(result, 0)
+        elif place and ("AT_STATX_FORCE_SYNC" in arguments or (name.startswith("open") and "O_PATH" not in arguments)):
+            counts["requests"] += 1
+            counts[f"requests_for_{place}"] += 1
+    return counts
+
+
+def count_files(tessel: Tessel) -> dict[str, float]:
+    inputs = yardstick.generate("grid", tessel.directory / "inputs", [WIDTH])
+    base, more_workers, more_machines = (file_calls(tessel, inputs, *shape, 2) for shape in ((2, 2), (2, 10), (10, 10)))
+    saving = file_calls(tessel, inputs, 2, 4, 99)
+    counts = {
+        "input_readings": base["read_of_inputs"] / size_of(inputs),
+        "output_readings": base["read_of_outputs"] / base["output_bytes"],
+        "saved_bytes_a_cell": (saving["scratch_bytes"] - base["scratch_bytes"]) / saving["saves"] / WIDTH**3,
+        "syncs_a_save": (saving["scratch_syncs"] - base["scratch_syncs"]) / saving["saves"] / 2,
+    }
+    for place in "inputs", "outputs":
+        name = f"requests_for_{place}"
+        counts[f"{name}_a_worker"] = (more_workers[name] - base[name]) / 8
+        counts[f"{name}_a_machine"] = (more_machines[name] - more_workers[name]) / 8  # Beyond those of its workers.
+    return counts
+
+
+def main_thread_seconds(tessel: Tessel) -> Counter[int]:
+    seconds: dict[int, float] = {}
+    for pid in tessel.processes():
+        with suppress(OSError):
+            seconds[pid] = int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
+    return Counter(seconds)
+
+
+def count_control(tessel: Tessel) -> dict[str, float]:
+    """The processor time that the coordinator's main thread takes for each machine, beyond what the median node's takes."""
+    events = tessel.directory / "events"
+    run = tessel.start("run", tessel.write(PROGRAM), "-n", NODES, "--simulate-machines", NODES, "--spares", 4, "--job", "control",
+                       "--events", events, "--set", f"cells={NODES * 100}")
+
+    def first(name: str, since: float) -> float:
+        return run.wait_for_event(events, name, lambda event: event["time"] > since, timeout=300)["time"]
+
+    def nodes() -> tuple[dict, list[dict]]:
+        """The coordinator, and the others that work, once the job has saved again."""
+        first("saved", time.time())
+        machines = wait_until(lambda: (status := tessel.status("control"))["state"] == "running" and status["machines"])
+        (coordinator,) = (one for one in machines if one["coordinator"])
+        return coordinator, [one for one in machines if one["workers"] and one is not coordinator]
+
+    def cost(spent: Counter[int]) -> float:
+        coordinator, others = nodes()
+        return max(0, spent[coordinator["pid"]] - statistics.median(spent[one["pid"]] for one in others)) / NODES
+
+    def cost_of_losing(machine: dict) -> float:
+        before, killed = main_thread_seconds(tessel), time.time()
+        os.killpg(machine["pid"], signal.SIGKILL)
+        first("resumed", killed)
+        return cost(main_thread_seconds(tessel) - before)
+
+    first("started", 0)
+    counts = {"start_s_a_machine": cost(main_thread_seconds(tessel))}
+    counts["recovery_s_a_machine"] = cost_of_losing(nodes()[1][NODES // 2])
+    counts["takeover_s_a_machine"] = cost_of_losing(nodes()[0])
+    silent, frozen = nodes()[1][NODES // 4], time.time()
+    for process in silent, *silent["workers"]:
+        os.kill(process["pid"], signal.SIGSTOP)
+    counts["silence_s"] = first("failed", frozen) - frozen
+    tessel.kill_all()
+    return counts
