@@ -33,7 +33,7 @@ def cap(spaces: Namespaces, name: str, megabits: float) -> None:
 
 
 def seconds_an_iteration(tessel: Tessel, spaces: Namespaces, survey: Survey, workers: int, job: str) -> float:
-    names, interface = list(spaces.machines), ["--interface", spaces.SUBNET]
+    names, interface = list(spaces.machines), ["--simulated", "--interface", spaces.SUBNET]
     run = tessel.start("run", tessel.write(program()), *survey.settings(45), "-n", len(names) * workers, "--machines", len(names),
                        "--checkpoint", "off", "--profile", "--job", job, *interface, prefix=spaces.enter(spaces.hub))
     wait_until(lambda: (tessel.directory / job / "addresses" / "client").exists() or run.process.poll() is not None, timeout=600)

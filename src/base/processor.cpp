@@ -3,6 +3,10 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <algorithm>
+
+#include "base/control_group.h"
+
 namespace tessel {
 
 std::vector<std::string> processor_levels() {
@@ -22,8 +26,10 @@ std::vector<std::string> processor_levels() {
 
 int usable_cores() {
   cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
-  return int(sysconf(_SC_NPROCESSORS_ONLN));  // There are more than a cpu_set_t holds.
+  const std::int64_t allowed = sched_getaffinity(0, sizeof cores, &cores) == 0
+                                   ? CPU_COUNT(&cores)
+                                   : sysconf(_SC_NPROCESSORS_ONLN);  // Too many for a cpu_set_t.
+  return int(std::min(allowed, cores_of_control_group().value_or(allowed)));
 }
 
 }  // namespace tessel

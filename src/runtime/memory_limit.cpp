@@ -4,10 +4,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <fstream>
 #include <string>
 
+#include "base/control_group.h"
 #include "base/thresholds.h"
 
 namespace tessel::runtime {
@@ -38,28 +38,9 @@ std::int64_t slurm_allowance() {
 
 }  // namespace
 
-std::string control_group_in(const std::string& line) {
-  return line.substr(line.find(':', line.find(':') + 1) + 1);
-}
-
 std::int64_t memory_limit() {
-  std::int64_t limit = std::int64_t{sysconf(_SC_PHYS_PAGES)} * sysconf(_SC_PAGESIZE);
-  const auto obey = [&](const char* root, std::filesystem::path group, const char* file) {
-    for (;; group = group.parent_path()) {
-      std::int64_t bytes = 0;
-      if (std::ifstream(root / group.relative_path() / file) >> bytes)
-        limit = std::min(limit, bytes);
-      if (!group.has_relative_path()) return;
-    }
-  };
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    const std::string group = control_group_in(line);
-    if (line.starts_with("0::")) obey("/sys/fs/cgroup", group, "memory.max");
-    if (line.find(":memory:") != std::string::npos)
-      obey("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes");
-  }
-  return std::min(limit, slurm_allowance());
+  return std::min({std::int64_t{sysconf(_SC_PHYS_PAGES)} * sysconf(_SC_PAGESIZE),
+                   memory_of_control_group().value_or(INT64_MAX), slurm_allowance()});
 }
 
 std::optional<std::int64_t> process_memory_limit() {

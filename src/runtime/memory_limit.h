@@ -2,12 +2,8 @@
 
 #include <cstdint>
 #include <optional>
-#include <string>
 
 namespace tessel::runtime {
-
-/// The path in a line of /proc/self/cgroup. It may have colons of its own.
-std::string control_group_in(const std::string& line);
 
 /// The bytes of memory that this machine's workers can have between them: all there is, or less if
 /// a control group or Slurm says so.

@@ -1,6 +1,7 @@
 """Cores, parts and memory, as a real Slurm gives them."""
 
 import json
+import os
 
 import pytest
 from daemons import Slurm
@@ -9,6 +10,7 @@ from support import TESSEL
 
 HARDWARE = ["CPUs=3 RealMemory=9000", "CPUs=1 RealMemory=9000", "Sockets=1 CoresPerSocket=2 ThreadsPerCore=2 RealMemory=9000"]
 ENDLESS = "var x: [0..100] f64\niterate while true { x += 1 }"
+COUNTING = "var u: [0..100] int\niterate k in 0..60 { u = u + k }\nprint sum(u)"
 
 
 @pytest.fixture
@@ -44,3 +46,40 @@ def test_its_limit_on_memory_is_obeyed(tessel, allocate, asked, fits):
     allocate(asked, "var x: [0..25000000] f64\n[i in 0..25000000] x = i\niterate k in 0..2 { x += sum(x) }\nprint max(x) > 0").wait(None)
     out = (tessel.directory / "out").read_text()
     assert "true\n" in out if fits else "error[memory]" in out, out
+
+
+def test_an_allocation_of_one_machine_computes_there(tessel, allocate):
+    allocate("-w n0 -n 2", COUNTING).wait()
+    assert "177000" in (tessel.directory / "out").read_text()
+    assert "launch task" in (tessel.directory / "slurm" / "n0.log").read_text()
+
+
+@pytest.mark.parametrize("setting", ["SLURM_EXACT=1", "SRUN_CPUS_PER_TASK=3"])
+def test_the_users_settings_for_srun_do_not_stop_the_nodes(tessel, allocate, setting):
+    tessel.environment.update([setting.split("=")])
+    allocate("-w n0,n1 --exclusive", COUNTING).wait()
+    assert "177000" in (tessel.directory / "out").read_text()
+
+
+@pytest.mark.parametrize("inherited, asked", [
+    ("SLURM_MEM_PER_NODE", "-w n0 --mem-per-cpu=1500"), ("SLURM_MEM_PER_NODE", "-w n0,n1 --mem-per-cpu=1500"),
+    ("SLURM_MEM_PER_CPU", "-w n0,n1 --mem=1500"), ("SLURM_MEM_PER_NODE", "-w n0,n1")])
+def test_the_memory_of_the_job_that_submitted_it_does_not_count(tessel, allocate, inherited, asked):
+    tessel.environment[inherited] = "50"
+    allocate(asked, "var u: [0..30000000] f64\niterate k in 0..3 { u = u + k }\nprint sum(u)").wait()
+    assert "90000000" in (tessel.directory / "out").read_text()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="Slurm hides nothing from the user who runs it")
+@pytest.mark.parametrize("siblings, processes", [("00000001", os.cpu_count()), ("00000001,00000001", os.cpu_count() // 2)])
+def test_machines_that_slurm_hides_are_taken_to_be_like_this_one(tessel, siblings, processes):
+    tessel.directory.chmod(0o777)
+    for folder in tessel.directory.parents:
+        if "pytest" in str(folder):
+            folder.chmod(folder.stat().st_mode | 0o011)
+    Slurm(tessel, nodes=1, hardware=[f"CPUs={os.cpu_count()}"], more=["PrivateData=nodes"])
+    tessel.write(siblings, "siblings")
+    tessel.write(f"""mount --bind siblings /sys/devices/system/cpu/cpu0/topology/thread_siblings
+        setpriv --reuid=65534 --regid=65534 --clear-groups env TESSEL_CACHE=$PWD/cache {TESSEL} run {tessel.write(COUNTING)}""", "batch")
+    said = tessel.start_other("srun", "--exclusive", "unshare", "--mount", "sh", "batch").wait().stderr
+    assert "`sinfo` will not say" in said and f"running on {processes} processes" in said

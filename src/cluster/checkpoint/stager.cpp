@@ -49,7 +49,8 @@ void Stager::reserve(std::uint64_t bytes, Node& node) {
   constexpr std::uint64_t kWorthAHugePage = 128 << 10;
   if (shelf_.slot >= 0) return;  // Memory that was short once will be so again.
   const std::uint64_t held = memory_.bytes().size();
-  if (bytes > kRingBytes && !node.has_room_for(bytes - std::min(bytes, held))) {
+  if (bytes > kRingBytes &&
+      (bytes > most_bytes_ || !node.has_room_for(bytes - std::min(bytes, held)))) {
     ::fallocate(file_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_, held);
     bytes = kRingBytes;
     shelf_ = {.slot = 0};

@@ -37,9 +37,10 @@ class Stager {
     virtual void await_slot(int slot) = 0;
   };
 
-  /// The staging memory is that of the memory file `file`, from `offset` on.
-  Stager(Epoch epoch, int file, std::uint64_t offset)
-      : epoch_(epoch), file_(file), offset_(offset) {}
+  /// The staging memory is that of the memory file `file`, from `offset` on. `most_bytes` hold a
+  /// ring at least.
+  Stager(Epoch epoch, int file, std::uint64_t offset, std::uint64_t most_bytes = UINT64_MAX)
+      : epoch_(epoch), file_(file), offset_(offset), most_bytes_(most_bytes) {}
 
   /// Packs, checksums and posts the pieces that have changed. The last checkpoint must have been
   /// saved. Optional pieces are left out if they are more than a few, except for about `allowance`
@@ -81,7 +82,7 @@ class Stager {
 
   Epoch epoch_;
   int file_;
-  std::uint64_t offset_;
+  std::uint64_t offset_, most_bytes_;
   SharedMapping memory_;
   Parcel parcel_;  // That is being filled, or that keeps what was loaded.
   Shelf shelf_;

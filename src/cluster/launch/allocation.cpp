@@ -1,8 +1,10 @@
 #include "cluster/launch/allocation.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 #include <sstream>
 
@@ -50,6 +52,17 @@ std::map<std::string, int> cpus_in_a_core(const std::string& node_list) {
   return all;
 }
 
+/// Where Slurm has given more CPUs on this machine than that has cores, they must be threads.
+int cpus_in_a_core_here() {
+  int threads = 0;
+  for (const char digit : read_or_nothing("/sys/devices/system/cpu/cpu0/topology/thread_siblings"))
+    if (std::isxdigit(digit))
+      threads += std::popcount(std::stoul(std::string(1, digit), nullptr, 16));
+  const bool are_threads =
+      number_in(variable("SLURM_CPUS_ON_NODE")) * threads > ::sysconf(_SC_NPROCESSORS_ONLN);
+  return are_threads ? threads : 1;
+}
+
 void add_part(std::vector<AllocatedNode>& nodes, int part, const std::string& suffix) {
   const std::string list = variable("SLURM_JOB_NODELIST" + suffix);
   std::vector<int> cpus = cpus_of_nodes(variable("SLURM_JOB_CPUS_PER_NODE" + suffix));
@@ -62,11 +75,30 @@ void add_part(std::vector<AllocatedNode>& nodes, int part, const std::string& su
     widths = cpus_in_a_core(list);
   }
   const int asked = number_in(variable("SLURM_THREADS_PER_CORE" + suffix));
+  const int width_here = cpus_in_a_core_here();
   for (const int own : cpus) {
     std::string name;
     names >> name;
-    const int width = std::clamp(widths[name], 1, asked > 0 ? asked : INT32_MAX);
-    nodes.push_back({name, std::max(1, own / width), part});
+    const bool is_hidden = !name.empty() && !widths.contains(name);
+    const int width =
+        std::clamp(is_hidden ? width_here : widths[name], 1, asked > 0 ? asked : INT32_MAX);
+    nodes.push_back({name, std::max(1, own / width), part, is_hidden});
+  }
+}
+
+/// Slurm sets only the variable of the option that this job has, and leaves the others as they
+/// were.
+void drop_foreign_memory(const std::string& suffix) {
+  std::string job;
+  for (const auto& [name, field] : {std::pair("SLURM_MEM_PER_NODE", " MinMemoryNode="),
+                                    {"SLURM_MEM_PER_CPU", " MinMemoryCPU="},
+                                    {"SLURM_MEM_PER_GPU", " MemPerTres="}}) {
+    if (variable(name + suffix).empty()) continue;
+    if (job.empty())
+      job = ask_slurm({"scontrol", "-o", "show", "job", variable("SLURM_JOB_ID" + suffix)}).str();
+    const bool has_it =
+        job.find(field) != job.npos && job.find(std::string(field) + "0 ") == job.npos;
+    if (!job.empty() && !has_it) ::unsetenv((name + suffix).c_str());
   }
 }
 
@@ -88,6 +120,18 @@ const std::vector<AllocatedNode>& slurm_allocation() {
     return nodes;
   }();
   return kNodes;
+}
+
+bool is_on_allocated_node() {
+  return !variable("SLURMD_NODENAME").empty() || variable("SLURM_JOB_NODELIST").empty();
+}
+
+void drop_foreign_slurm_settings() {
+  if (variable("SLURM_JOB_ID").empty()) return;
+  for (const char* name : {"SLURM_EXACT", "SRUN_CPUS_PER_TASK"}) ::unsetenv(name);
+  drop_foreign_memory("");
+  for (int part = 0; part < number_in(variable("SLURM_HET_SIZE")); ++part)
+    drop_foreign_memory(fmt::format("_HET_GROUP_{}", part));
 }
 
 int processes_that_fit(int count, int threads) {

@@ -121,11 +121,11 @@ class LocalRun {
 
   Outcome run() {
     cores_ = node::claim_cores({.workers = job_.processes, .threads = job_.threads});
+    std::vector<int> shared = caller_.descriptors;
+    shared.push_back(memory_.descriptor());
     workers_.emplace(
         loop_, zygote_,
-        node::Zygote::Batch{
-            .count = job_.processes, .shared = caller_.descriptors, .cores = cores_.cores},
-        0,
+        node::Zygote::Batch{.count = job_.processes, .shared = shared, .cores = cores_.cores}, 0,
         node::Supervisor::Handlers{
             .on_message = [this](int index, auto message) { hear(index, message); },
             .on_gone = [this] { loop_.stop(); }});
@@ -183,7 +183,9 @@ class LocalRun {
   }
 
   /// In the worker's own process.
-  void run_worker(node::WorkerStart start) const {
+  void run_worker(node::WorkerStart start) {
+    memory_.restore(start.shared.back().release());
+    start.shared.pop_back();
     const auto caller = caller_.pid ? caller_.connect(std::move(start.shared)) : nullptr;
     const auto note_wait = [&](double, int) { activities_.note_waiting(start.index); };
     transport::Endpoint endpoint(memory_, transport::Placement::even(job_.processes),

@@ -183,7 +183,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     std::shared_ptr<checkpoint::SharedMapping>& memory = staging_[worker];
     if (!memory || memory->bytes().size() < shelf.memory_bytes) {
       memory = std::make_shared<checkpoint::SharedMapping>(
-          board_->descriptor(), Board::staging_offset(worker), shelf.memory_bytes);
+          board_->descriptor(), board_->staging_offset(worker), shelf.memory_bytes);
     }
     if (shelf.slot < 0) return memory;
     return {memory.get(), [memory, board = board_, worker, slot = shelf.slot](const void*) {

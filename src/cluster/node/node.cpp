@@ -28,6 +28,7 @@
 #include "cluster/node/workers/worker.h"
 #include "cluster/protocol/machine.h"
 #include "cluster/protocol/timing.h"
+#include "comm/transport/ucx.h"
 #include "runtime/memory_limit.h"
 
 namespace tessel::node {
@@ -451,6 +452,7 @@ ExitStatus run(const NodeOptions& given) {
     checkpoint::make_folders_only_with(job / "job.json");
   allow_many_descriptors();
   for (int ignored : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(ignored, SIG_IGN);
+  if (const char* rdma = std::getenv("TESSEL_RDMA"); rdma && *rdma) transport::expect_fabric(rdma);
   Zygote zygote(run_worker, kZygoteWord);
   const std::jthread preloader(preload_cores);
   while (true) {

@@ -160,7 +160,7 @@ void CombiningTree::plan_levels() {
 }
 
 std::byte* CombiningTree::reserve(transport::Buffer& buffer, std::size_t bytes) {
-  if (buffer.size() < bytes) buffer = endpoint_.allocate(endpoint_.rank(), bytes);
+  if (buffer.size() < bytes) buffer = endpoint_.allocate_shared(endpoint_.rank(), bytes);
   return buffer.data();
 }
 

@@ -45,6 +45,8 @@ std::vector<Rank> sorted_ranks(const std::vector<Exchange::Peer>& peers) {
 
 }  // namespace
 
+/// Two workers of one machine are not `near` if the sender has no room for a channel. It says so by
+/// an empty message in the channel's place.
 struct Exchange::Outlet {
   bool near, one_way;
   Buffer memory;  // The channel, or the message being filled.
@@ -69,8 +71,14 @@ Exchange::Exchange(Team& team, std::vector<Peer> sends, std::vector<Peer> receiv
   for (const auto [rank, bytes] : sends_) {
     outlets_.push_back({endpoint_->is_near(rank), !std::ranges::binary_search(sources, rank)});
     if (!outlets_.back().near) continue;
+    const std::size_t channel_bytes = sizeof(Channel) + 2 * Channel::slot_bytes(bytes);
+    if (!endpoint_->can_share(channel_bytes)) {
+      outlets_.back().near = false;
+      endpoint_->send(rank, data_tag_, std::span<std::byte>());
+      continue;
+    }
     Buffer& memory = outlets_.back().memory;
-    memory = endpoint_->allocate(rank, sizeof(Channel) + 2 * Channel::slot_bytes(bytes));
+    memory = endpoint_->allocate_shared(rank, channel_bytes);
     new (memory.data()) Channel{};
     endpoint_->lend(rank, data_tag_, memory);
   }
@@ -145,11 +153,14 @@ bool Exchange::has_arrived(std::size_t j) {
   Inlet& inlet = inlets_[j];
   if (inlet.arrived == use_) return true;
   const auto [rank, bytes] = receives_[j];
+  if (inlet.near && !inlet.memory) {
+    if (!(inlet.memory = endpoint_->try_borrow(rank, data_tag_))) return false;
+    inlet.near = inlet.memory.size() > 0;
+  }
   if (!inlet.near) {
     if (!(inlet.memory = endpoint_->try_receive(rank, tag_for(data_tag_, use_)))) return false;
     transport::expect_framed(inlet.memory.size() == bytes, "a message of an exchange");
   } else {
-    if (!inlet.memory && !(inlet.memory = endpoint_->try_borrow(rank, data_tag_))) return false;
     if (Channel::in(inlet.memory).sent.load(std::memory_order_acquire) < use_) return false;
     if (rank != endpoint_->rank()) endpoint_->counters().count_received(bytes);
   }

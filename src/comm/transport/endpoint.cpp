@@ -74,7 +74,7 @@ struct Endpoint::Parts {
       : shared_header(*reinterpret_cast<SharedHeader*>(memory.data())),
         seat(seat),
         options(std::move(options)),
-        heap(shared_header, memory.size(), seat),
+        heap(memory, seat),
         policy(shared_header.threads_per_core, shared_header.wariness),
         pin(shared_header.cores) {}
 
@@ -90,7 +90,7 @@ struct Endpoint::Parts {
 
   void hand_over(int to_seat, Buffer message) {
     if (to_seat == seat) return file(std::move(message));
-    TESSEL_CHECK(message.header()->owner >= 0, "a private buffer was sent through shared memory");
+    if (message.header()->owner < 0) message = heap.spill(message);
     shared_header.seat(to_seat).mail.push(shared_header.base(), message.release());
     transport::wake(shared_header, to_seat);
   }
@@ -158,9 +158,15 @@ void Endpoint::connect(std::function<std::string(Rank rank)> address_of) {
 bool Endpoint::is_crowded() const { return parts_->shared_header.threads_per_core > 1; }
 
 Buffer Endpoint::allocate(Rank to, std::size_t bytes) {
-  return is_near(to) ? parts_->heap.allocate_shared(bytes, to)
-                     : parts_->heap.allocate_private(bytes);
+  return is_near(to) && can_share(bytes) ? allocate_shared(to, bytes)
+                                         : parts_->heap.allocate_private(bytes);
 }
+
+Buffer Endpoint::allocate_shared(Rank to, std::size_t bytes) {
+  return parts_->heap.allocate_shared(bytes, to);
+}
+
+bool Endpoint::can_share(std::size_t bytes) { return parts_->heap.has_room_for(bytes); }
 
 void Endpoint::send(Rank to, Tag tag, Buffer message) {
   if (to != rank_) counters_.count_sent(message.size());
@@ -184,7 +190,8 @@ void Endpoint::send(Rank to, Tag tag, std::span<const std::byte> bytes) {
 }
 
 void Endpoint::post(Rank to, Tag tag, Buffer message) {
-  if (!is_holding_ || message.size() > kMostBytesToBundle) return send(to, tag, std::move(message));
+  if (!is_holding_ || is_near(to) || message.size() > kMostBytesToBundle)
+    return send(to, tag, std::move(message));
   counters_.count_sent(message.size());
   message.header()->envelope = {tag, rank_};
   parts_->held.push_back({to, std::move(message)});
@@ -264,7 +271,7 @@ bool Endpoint::poll() {
   Parts& parts = *parts_;
   send_held();
   parts.shared_header.seat(parts.seat).mail.drain(shared_, [&](BufferHeader* message) {
-    parts.file({parts.heap, message});
+    parts.file(parts.heap.receive(message));
   });
   if (!parts.network) return advance_errands();
   const bool moved = parts.network->progress(parts.arrived);

@@ -105,6 +105,10 @@ class Endpoint {
 
   /// Uninitialised memory for a message to `to`, who may be this worker.
   Buffer allocate(Rank to, std::size_t bytes);
+  /// Memory that `to`, on this machine, can use at the same time. There is little under `ulimit
+  /// -v`, so whoever can do with messages instead asks `can_share` first.
+  Buffer allocate_shared(Rank to, std::size_t bytes);
+  bool can_share(std::size_t bytes);
   /// Never waits: the message is kept until it is received.
   void send(Rank to, Tag tag, Buffer message);
   void send(Rank to, Tag tag, std::span<const std::byte> bytes);
@@ -167,7 +171,7 @@ class Endpoint {
   void wake(Rank rank);
   void wake_machine();
 
-  /// Names for the memory of buffers allocated for this machine, valid in all of its workers.
+  /// Names for the memory that `allocate_shared` gives, valid in all of its workers.
   std::uint64_t offset_of(const std::byte* shared) const { return shared - shared_; }
   std::byte* at(std::uint64_t offset) const { return shared_ + offset; }
 

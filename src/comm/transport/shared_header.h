@@ -55,7 +55,8 @@ struct SharedHeader {
   std::int32_t seats;
   std::int32_t threads_per_core;  // On the whole host, rounded up.
   cpu_set_t cores;                // All that the job may use there.
-  alignas(kApart) std::atomic<std::uint64_t> heap_end;
+  std::uint64_t mapped_bytes;     // Of the file. Beyond them lie the messages that are spilled.
+  alignas(kApart) std::atomic<std::uint64_t> heap_end, spilled_bytes;
   alignas(kApart) std::atomic<std::int32_t> sleepers;
   alignas(kApart) Wariness wariness;
 

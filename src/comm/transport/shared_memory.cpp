@@ -4,7 +4,6 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -61,6 +60,7 @@ SharedMemory SharedMemory::of_size(std::size_t size, int workers, int busy_threa
     throw_errno("cannot make the workers' shared memory");
   auto* shared_header = reinterpret_cast<SharedHeader*>(map(file.get(), size));
   shared_header->seats = workers;
+  shared_header->mapped_bytes = size;
   sched_getaffinity(0, sizeof shared_header->cores, &shared_header->cores);
   shared_header->threads_per_core = 1 + (std::max(workers, busy_threads) - 1) / usable_cores();
   shared_header->heap_end = heap_start;
@@ -69,11 +69,11 @@ SharedMemory SharedMemory::of_size(std::size_t size, int workers, int busy_threa
 
 SharedMemory SharedMemory::adopt(int descriptor) {
   FileDescriptor file(descriptor);
-  struct stat status;
-  if (fstat(descriptor, &status) != 0) throw_errno("cannot find the workers' shared memory");
+  std::uint64_t size = 0;
+  file.read_at(offsetof(SharedHeader, mapped_bytes), std::as_writable_bytes(std::span(&size, 1)));
   fcntl(descriptor, F_SETFD, FD_CLOEXEC);
-  std::byte* data = map(descriptor, status.st_size);
-  return {file.release(), data, static_cast<std::size_t>(status.st_size)};
+  std::byte* data = map(descriptor, size);
+  return {file.release(), data, size};
 }
 
 SharedMemory::SharedMemory(SharedMemory&& other) noexcept { *this = std::move(other); }

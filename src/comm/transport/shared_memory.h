@@ -20,6 +20,9 @@ class SharedMemory {
   /// For a worker that was started by exec: maps and takes over the parent's `descriptor()`.
   static SharedMemory adopt(int descriptor);
 
+  /// For a worker that was forked, and has closed what it inherited: takes over a duplicate.
+  void restore(int descriptor) { descriptor_ = descriptor; }
+
   SharedMemory(SharedMemory&& other) noexcept;
   SharedMemory& operator=(SharedMemory&& other) noexcept;
   ~SharedMemory();

@@ -3,13 +3,17 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <cstdlib>
+#include <cstring>
 #include <sstream>
+#include <vector>
 
+#include "base/address.h"
 #include "base/errors.h"
 #include "base/file.h"
 
@@ -32,14 +36,33 @@ ucs_log_func_rc_t keep_complaint(const char*, unsigned, const char*, ucs_log_lev
 /// and is how the tests drive this code without a fabric.
 constexpr std::string_view kPermitted[] = {"ib",   "rc", "rc_v", "rc_x", "dc",
                                            "dc_x", "ud", "ud_v", "ud_x", "posix"};
+/// The names that `ucx_info -d` prints. The short ones also bring what is needed to connect.
+constexpr std::pair<std::string_view, std::string_view> kShortNames[] = {{"rc_verbs", "rc_v"},
+                                                                         {"rc_mlx5", "rc_x"},
+                                                                         {"dc_mlx5", "dc_x"},
+                                                                         {"ud_verbs", "ud_v"},
+                                                                         {"ud_mlx5", "ud_x"}};
+/// A site's list for MPI has these too. They are for within a machine, where UCX is not used.
+constexpr std::string_view kUnneeded[] = {"self", "sm",  "shm",  "mm",
+                                          "sysv", "cma", "knem", "xpmem"};
 
-void expect_permitted(const std::string& transports) {
+std::string permitted_among(const std::string& transports) {
+  std::vector<std::string> chosen;
   std::istringstream names(transports);
   for (std::string name; std::getline(names, name, ',');) {
-    if (std::ranges::find(kPermitted, name) != std::end(kPermitted)) continue;
-    throw UserError(fmt::format("TESSEL_RDMA names `{}`, which is not one of {}; unset it for TCP",
-                                name, fmt::join(kPermitted, ", ")));
+    if (std::ranges::count(kUnneeded, name) > 0) continue;
+    for (const auto& [full, brief] : kShortNames)
+      if (name == full) name = brief;
+    if (std::ranges::count(kPermitted, name) == 0)
+      throw UserError(
+          fmt::format("TESSEL_RDMA names `{}`, which is not one of {}; unset it for TCP", name,
+                      fmt::join(kPermitted, ", ")));
+    chosen.push_back(name);
   }
+  if (chosen.empty())
+    throw UserError(
+        "TESSEL_RDMA names no transport between machines, such as rc; unset it for TCP");
+  return fmt::format("{}", fmt::join(chosen, ","));
 }
 
 /// While this lives the working directory is the root, where no stranger can leave settings.
@@ -79,9 +102,9 @@ const UcxLibrary& ucx() {
 }
 
 Ucx::Ucx(const std::string& transports) {
-  expect_permitted(transports);
+  const std::string permitted = permitted_among(transports);
   const AtTheRoot at_the_root;
-  setenv("UCX_TLS", transports.c_str(), /*overwrite=*/1);
+  setenv("UCX_TLS", permitted.c_str(), /*overwrite=*/1);
   ucp_params_t parameters{};
   parameters.field_mask = UCP_PARAM_FIELD_FEATURES;
   parameters.features = UCP_FEATURE_TAG | UCP_FEATURE_WAKEUP;
@@ -99,6 +122,30 @@ Ucx::Ucx(const std::string& transports) {
 Ucx::~Ucx() {
   ucx().ucp_worker_destroy(worker_);
   ucx().ucp_cleanup(context_);
+}
+
+void expect_fabric(const std::string& transports) {
+  permitted_among(transports);
+  int ends[2];
+  if (::pipe2(ends, O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
+  FileDescriptor reading(ends[0]), writing(ends[1]);
+  const pid_t child = ::fork();
+  if (child < 0) throw_errno("cannot start a process");
+  if (child == 0) {
+    try {
+      const Ucx trial(transports);
+    } catch (const std::runtime_error& error) {
+      std::ignore = ::write(writing.get(), error.what(), std::strlen(error.what()));
+    }
+    ::_exit(0);
+  }
+  writing.close();
+  const std::string failure = reading.read_to_end();
+  ::waitpid(child, nullptr, 0);
+  if (!failure.empty())
+    throw UserError(fmt::format(
+        "TESSEL_RDMA={} does not work on {}: {}. `ucx_info -d` lists its devices; unset it for TCP",
+        transports, net::host_name(), failure));
 }
 
 std::string describe(ucs_status_t status, std::string_view what) {

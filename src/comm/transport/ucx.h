@@ -45,6 +45,10 @@ class Ucx {
   ucp_worker_h worker_ = nullptr;
 };
 
+/// Throws a UserError unless this machine has a device for `transports`. A child process tries it,
+/// so that UCX stays out of this one, which must not have threads yet.
+void expect_fabric(const std::string& transports);
+
 /// Throws a WorldError unless `status` is UCS_OK.
 void expect_ok(ucs_status_t status, std::string_view what);
 /// The message of that error.

@@ -53,6 +53,7 @@ void choose_machines(RunOptions& options) {
     machines.count = count;
     if (count < 1) throw UserError("every machine would be a spare; lower --spares");
   };
+  launch::drop_foreign_slurm_settings();
   if (options.simulated_machines > 0) {
     choose(Launcher::simulated, options.simulated_machines);
     machines.simulated = true;
@@ -62,8 +63,14 @@ void choose_machines(RunOptions& options) {
     machines.hosts = read_hosts(options.hosts);
     choose(Launcher::ssh, std::ssize(machines.hosts) - machines.spares);
   } else if (const int nodes = int(launch::slurm_allocation().size())) {
-    choose(nodes > 1 ? Launcher::slurm : Launcher::none, nodes - machines.spares);
+    const bool is_here = nodes == 1 && launch::is_on_allocated_node();
+    choose(is_here ? Launcher::none : Launcher::slurm, nodes - machines.spares);
     options.request.default_processes = launch::processes_that_fit(machines.count, job.threads);
+    if (job.processes == 0 && launch::slurm_allocation()[0].is_hidden)
+      fmt::print(stderr,
+                 "tessel: `sinfo` will not say whether Slurm's CPUs are cores or hardware threads, "
+                 "so a new job gets {} processes. Give -n to choose\n",
+                 options.request.default_processes);
   } else if (!launch::join_batch_job(options.request) && machines.spares > 0) {
     throw UserError("--spares needs --simulate-machines, --hosts, --machines or Slurm");
   }

@@ -1,11 +1,14 @@
 #include "cluster/node/workers/board.h"
 
+#include <fmt/format.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <climits>
 
 #include "base/encoding.h"
@@ -14,12 +17,7 @@
 namespace tessel::node {
 namespace {
 
-constexpr std::uint64_t kRegionBytes = std::uint64_t{1} << 42;
-constexpr std::uint64_t kAddressesOffset = kRegionBytes;
-
 std::int64_t now_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
-
-std::uint64_t parcel_offset(int worker) { return Board::staging_offset(worker) + kRegionBytes / 2; }
 
 void ring(std::atomic<std::uint32_t>& bell) {
   ++bell;
@@ -42,7 +40,17 @@ std::string read_with_length(const FileDescriptor& file, std::uint64_t offset) {
 FileDescriptor make_file(int workers) {
   FileDescriptor file(::memfd_create("tessel-board", MFD_CLOEXEC), "the workers' shared memory");
   if (!file) throw_errno("cannot make shared memory");
-  file.resize(Board::staging_offset(workers));
+  constexpr std::uint64_t kMostRegionBytes = std::uint64_t{1} << 42;
+  constexpr std::uint64_t kLeastRegionBytes = 2 * checkpoint::Stager::kRingBytes;
+  const std::uint64_t regions = 2 + workers;
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+  ::getrlimit(RLIMIT_FSIZE, &limit);  // It bounds a file in memory too, with its holes.
+  const std::uint64_t region_bytes =
+      std::min(kMostRegionBytes, std::bit_floor(limit.rlim_cur / regions));
+  if (region_bytes < kLeastRegionBytes)
+    throw WorldError(fmt::format("`ulimit -f` must allow {} MiB for the workers' shared memory",
+                                 regions * kLeastRegionBytes >> 20));
+  file.resize(regions * region_bytes);
   return file;
 }
 
@@ -80,8 +88,9 @@ Board::Board(int workers, int ranks, bool pinned) : Board(make_file(workers), wo
 Board::Board(FileDescriptor file, int workers, int ranks)
     : file_(std::move(file)),
       workers_(workers),
+      region_bytes_(file_.size() / (2 + workers)),
       memory_(file_.get(), 0, sizeof(Notices) + workers * sizeof(Vitals) + ranks * sizeof(Entry)),
-      addresses_end_(kAddressesOffset),
+      addresses_end_(region_bytes_),
       parcels_end_(workers) {}
 
 Board::Entry& Board::entry(int rank) const {
@@ -97,8 +106,6 @@ bool Board::pinned() const { return notices().pinned; }
 Board::Vitals& Board::vitals(int worker) const {
   return reinterpret_cast<Vitals*>(&notices() + 1)[worker];
 }
-
-std::uint64_t Board::staging_offset(int worker) { return (2 + worker) * kRegionBytes; }
 
 // Whoever sees that it may go further also sees what is saved, and whoever sees that also sees
 // where to take the next snapshot.
@@ -140,7 +147,9 @@ int Board::lanes() const { return pinned() ? workers_ : std::min(workers_, 16); 
 void Board::post_parcel(int worker, const Staged& staged) {
   const std::string frame = with_length(encoding::encode(staged));
   std::uint64_t& end = parcels_end_[worker];
-  file_.write_at(parcel_offset(worker) + end, std::as_bytes(std::span(frame)));
+  if (end + frame.size() > region_bytes_ - staging_bytes())
+    throw WorldError("`ulimit -f` leaves too little shared memory for a checkpoint");
+  file_.write_at(staging_offset(worker) + staging_bytes() + end, std::as_bytes(std::span(frame)));
   end = staged.parcel.tiles > 0 ? 0 : end + frame.size();
   if (staged.shelf.slot >= 0) vitals(worker).lent_slots |= 1 << staged.shelf.slot;
   ++vitals(worker).parcels;
@@ -160,7 +169,8 @@ std::optional<int> Board::await_parcel(int lane) const {
 
 Staged Board::take_parcel(int worker) {
   std::uint64_t& end = parcels_end_[worker];
-  const std::string encoded = read_with_length(file_, parcel_offset(worker) + end);
+  const std::string encoded =
+      read_with_length(file_, staging_offset(worker) + staging_bytes() + end);
   Staged staged = encoding::decode<Staged>(encoded).value();
   end = staged.parcel.tiles > 0 ? 0 : end + sizeof(std::uint64_t) + encoded.size();
   --vitals(worker).parcels;

@@ -54,7 +54,9 @@ class Board {
   bool pinned() const;
   int descriptor() const { return file_.get(); }
   Vitals& vitals(int worker) const;
-  static std::uint64_t staging_offset(int worker);
+  /// Where in the file a worker packs its checkpoints, and how many bytes it has there.
+  std::uint64_t staging_offset(int worker) const { return (2 + worker) * region_bytes_; }
+  std::uint64_t staging_bytes() const { return region_bytes_ / 2; }
 
   void post_gate(const protocol::Gate& gate);
   protocol::Gate gate() const;
@@ -99,6 +101,9 @@ class Board {
 
   FileDescriptor file_;
   int workers_;
+  /// The file is equal regions, mostly holes: one for the notices, one for the addresses, and one
+  /// for each worker, whose second half lists its parcels.
+  std::uint64_t region_bytes_;
   checkpoint::SharedMapping memory_;
   std::uint64_t addresses_end_;
   /// By worker: how many bytes of this checkpoint's `Staged` this process has posted, or taken.

@@ -29,7 +29,7 @@ WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, const Work
       board_(board),
       vitals_(board.vitals(index_)),
       channel_(start.channel.get()),
-      stager_(order.epoch, board.descriptor(), Board::staging_offset(index_)),
+      stager_(order.epoch, board.descriptor(), board.staging_offset(index_), board.staging_bytes()),
       staged_(order.from.point()),
       last_line_(*start.last_line) {}
 

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "runtime/memory_limit.h"
+#include "base/control_group.h"
 
-namespace tessel::runtime {
+namespace tessel {
 namespace {
 
 TEST(ControlGroup, MayHaveColonsInItsPath) {
@@ -12,4 +12,4 @@ TEST(ControlGroup, MayHaveColonsInItsPath) {
 }
 
 }  // namespace
-}  // namespace tessel::runtime
+}  // namespace tessel
