@@ -16,8 +16,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-BENCH = Path(__file__).resolve().parents[1]
-sys.path += [str(BENCH / "real_size"), str(BENCH.parent / "tests")]
+sys.path.extend(str(Path(__file__).resolve().parents[2] / folder) for folder in ("bench/real_size", "tests"))
 from faults.namespaces import SYSTEM_PATH, Namespaces
 from iteration import Replay, lay_out
 from rays import Survey, mistakes, program

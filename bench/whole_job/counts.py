@@ -108,7 +108,7 @@ def count_control(tessel: Tessel) -> dict[str, float]:
     counts["recovery_s_a_machine"] = cost_of_losing(nodes()[1][NODES // 2])
     counts["takeover_s_a_machine"] = cost_of_losing(nodes()[0])
     silent, frozen = nodes()[1][NODES // 4], time.time()
-    for process in silent, *silent["workers"]:
+    for process in [silent, *silent["workers"]]:
         os.kill(process["pid"], signal.SIGSTOP)
     counts["silence_s"] = first("failed", frozen) - frozen
     tessel.kill_all()

@@ -19,8 +19,7 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
-BENCH = Path(__file__).resolve().parents[1]
-sys.path += [str(BENCH), str(BENCH / "real_size"), str(BENCH.parent / "tests")]
+sys.path.extend(str(Path(__file__).resolve().parents[2] / folder) for folder in ("bench", "bench/real_size", "tests"))
 from counts import count_control, count_files
 from iteration import INSTALMENTS, Machine, Replay, lay_out
 from rays import NONZEROS_A_CELL, Survey
@@ -128,7 +127,7 @@ class Model:
 def show(title: str, terms: list[Term]) -> float:
     total = Term("in all", sum(term.seconds for term in terms), sum(term.limit for term in terms), "")
     print(f"\n{title:24}{'seconds':>9}{'limit':>9}")
-    for term in *terms, total:
+    for term in [*terms, total]:
         print(f"  {term.name:22}{term.seconds:9.1f}{term.limit:9.1f}   {term.why}")
     return total.seconds
 
