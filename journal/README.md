@@ -153,6 +153,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Outputs in pieces](outputs-in-pieces.md) | A result may stay on the machines |
 | [Sharing nothing](sharing-nothing.md) | The submitter sends each worker the bytes that it reads, and workers send or write their own parts of an output |
 | [Tables, line by line](tables-line-by-line.md) | Every line gets a role, and one with two readings is refused |
+| [Fewer guesses about files](fewer-guesses-about-files.md) | A binding names no dataset; an empty line or `1.250` in doubt is refused; a new NetCDF variable's dimensions are foreseen |
 | [What a write keeps](what-a-write-keeps.md) | All else in its file, or it is refused |
 | [One table of writes](one-table-of-writes.md) | One rule for reading back, in the job, its members and the interpreter |
 | [Fresh names](fresh-names.md) | Every step of a path is looked up on the file server |

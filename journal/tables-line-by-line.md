@@ -54,15 +54,13 @@ These are read in the usual way, without a refusal, since the ordinary case look
 
 | The file | Is read as |
 |---|---|
-| An empty line in a table of one column | No row, as in pandas. `empty_rows=nan` makes it one |
 | 0 above one column of integers, or below a comment | A row, though it may be the name of a Series |
 | A first line whose only text is above text or above empty cells, such as `code,` | A row without values |
-| Different words above plain numbers, such as `lost,broken` | Their names |
+| Different words above plain numbers, such as `lost,broken` | Their names, and the run [says so](fewer-guesses-about-files.md) |
 | A total whose label is in another language, in a column of names | A row |
 | A matrix with row numbers that have no cell in the header, between spaces and without quotes | Its names are a title, and the numbers its first column |
 | pandas's ` Depth vp`, with only a first capital, above an index that does not start at 0 | Likewise |
-| `1.250` beside `1,5` and `13.04`, with no surer mark in any column | A decimal, beside a list |
-| One column of decimal commas, read as `[0..?, 0..?]` | Two columns of integers |
+| One column of decimal commas, read as `[0..?, 0..?]` without `decimal=comma` | Two columns of integers |
 | A matrix whose columns are named by bare numbers, such as years | Those are its first row |
 | A comment of as many words as there are columns, with the wanted name among them | The header, unless it reads as a sentence, another line has that name elsewhere, or it starts with a capital and a list of as many words follows |
 | A header that reads as a sentence, below such a title that does not | A remark |

@@ -1,4 +1,4 @@
-# A new NetCDF variable misses an unlimited dimension (partly open)
+# A new NetCDF variable misses an unlimited dimension
 
 **Found by.** A search.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Where no length is in doubt, the choice is left to NetCDF's library, which matches neither kind.
 
-**Fix.** Tessel attaches the fixed dimensions of groups above. **The rest is open.** Attaching an unlimited one was built, and undone, since [a job then read back another shape than it published](new_netcdf_variable_reads_back_shorter_than_it_is_published.md).
+**Fix.** Tessel attaches both kinds. The unlimited one had to wait until [a job could foresee the shape that it publishes](new_netcdf_variable_reads_back_shorter_than_it_is_published.md).
 
-**Cost.** None.
+**Cost.** Such a variable lies in chunks, which the library's one process fills.
 
-**Test.** `test_a_new_variable_gets_unlimited_dimensions_and_those_of_groups_above` in `tests/files/test_updates_in_place.py`, of which one case is expected to fail.
+**Test.** `test_a_new_variable_gets_unlimited_dimensions_and_those_of_groups_above` in `tests/files/test_updates_in_place.py`.

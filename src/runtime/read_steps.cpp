@@ -71,22 +71,25 @@ files::Location find_named_input(Worker& worker, const std::string& name) {
   const auto is_written = [&](const std::string& path) {
     return !worker.caller && worker.written.has_written(path);
   };
-  const std::vector<std::string> here = files::files_named(name, job.input_directory, is_written);
-  if (!here.empty() && !is_written(here[0]) && worker.host.saves()) {
+  std::vector<std::string> found = files::files_named(name, job.input_directory, is_written);
+  // This machine's copy of the directory may lack the file that is meant, or a rival of it.
+  if (lender && (found.empty() || (!is_written(found[0]) &&
+                                   lender->has_other_copy({.path = found[0], .called = name})))) {
+    const std::vector<std::string> lent = lender->files_named(name);
+    const bool gives_way = found == files::lesser_files_named(name, job.input_directory);
+    if (lent.size() > 1 || (gives_way && !lent.empty())) found = lent;
+  }
+  if (!found.empty() && !is_written(found[0]) && worker.host.saves()) {
     // A finished job that goes on finds its own output beside the table that it read.
     for (const auto& [key, input] : worker.inputs.all())
       if (input.called == name && input.kind != job::Input::Kind::library &&
-          files::entry_of(here[0]) ==
+          files::entry_of(found[0]) ==
               files::entry_of(files::place_output(name, job.output_directory, job.bindings).path))
         return {.path = input.path, .name = name};
   }
-  std::vector<std::string> lent;
-  if (lender && (here.empty() || (here == files::lesser_files_named(name, job.input_directory) &&
-                                  lender->has_other_copy({.path = here[0], .called = name}))))
-    lent = lender->files_named(name);
-  if (lent.size() == 1) return {.path = lent[0], .name = name};
+  if (found.size() == 1) return {.path = found[0], .name = name};
   return files::find_input(name, job.input_directory, job.bindings, [&](const std::string& path) {
-    return is_written(path) || std::ranges::count(lent, path) > 0;
+    return std::ranges::count(found, path) > 0;
   });
 }
 

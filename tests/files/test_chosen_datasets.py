@@ -38,6 +38,14 @@ def test_a_dataset_does_not_serve_two_inputs(tessel, other):
     assert "but found speed" in tessel("run", tessel.write(RATIO), "--interpret", "--bind", f"vp={other}", "--bind", "vs=model.nc", status=1).stderr
 
 
+@pytest.mark.parametrize("ending, way", [*((ending, ["--interpret"]) for ending in SAVERS), ("nc4", ["-n", 2])])
+def test_a_binding_does_not_make_a_dataset_of_another_name_stand_in(tessel, ending, way):
+    SAVERS[ending](tessel.directory / f"model.{ending}", "density", [2.0, 3.0])
+    command = "run", tessel.write("input vp: [0..?] f64\nprint sum(vp)"), *way, "--bind"
+    assert f"model.{ending}:density" in tessel(*command, f"vp=model.{ending}", status=1).stderr
+    assert tessel(*command, f"vp=model.{ending}:density").stdout == "5\n"
+
+
 @pytest.mark.parametrize("fault", ["link", "header", "group", "other link"])
 def test_what_cannot_be_read_is_not_absent(tessel, fault):
     path = tessel.directory / "model.h5"

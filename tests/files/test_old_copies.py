@@ -82,6 +82,14 @@ def test_so_is_an_input_that_the_submitter_now_has_in_another_format(machines): 
     assert is_refused(result), result
 
 
+def test_the_machines_copy_does_not_choose_between_two_files_of_the_submitter(machines):  # noqa: F811
+    for folder in common_folder(machines), machines.data:
+        np.save(folder / "m.npy", np.ones(100))
+    np.savez(machines.data / "m.npz", m=np.zeros(100))
+    result = run(machines, SUM)
+    assert result.returncode == 1 and "the input `m` could be" in result.stderr, result
+
+
 @pytest.mark.parametrize("change", ["none", "values", "only on the machines", "link"])
 def test_so_is_a_dataset_that_lies_in_another_file(machines, change):  # noqa: F811
     def save(name, dataset):

@@ -328,7 +328,8 @@ def test_a_file_keeps_no_trace_of_pieces_that_it_no_longer_has(tessel, tmp_path)
     with h5py.File(tmp_path / "model.h5") as file:
         assert len(file) == 2
     reader = tessel.write("input other: [0..?, 0..?] f64\nprint sum(other)", "reader.tsl")
-    assert tessel("run", reader, "--bind", "other=model.h5").stdout == "320000\n"
+    (tmp_path / "other.h5").symlink_to("model.h5")
+    assert tessel("run", reader).stdout == "320000\n"
     tessel(*command)
     with h5py.File(tmp_path / "model.h5") as file:
         assert list(file) == ["model"]

@@ -123,7 +123,7 @@ NAMED = {
     "that row, as stated too": ("line\tshot\tt\nL1\t#1\t2\n\t#2\t3\n", "t,comments=none", [2, 3]),
     "a comment after a tab": ("t\tstation\n1\tA\n\t# second day\n2\tB\n", "t", [1, 2]),
     "an indented row that is struck out": ("\tk\tt\n\t1\t5\n\t#2\t6\n", "t", [5]),
-    "a list beside other decimal points": ("t\tchannels\tw\n2.250\t3\t0.5\n1.500\t1,2\t1\n", "t", [2.25, 1.5]),
+    "a list beside other decimal points": ("t\tchannels\tw\n2.250\t3\t0.5\n1.500\t1,2\t1\n", "t", ":decimal=point"),
     "thousands beside decimal commas": ("t\tx\n0,5\t980\n0,75\t1.250\n", "x", ":decimal=point"),
     "thousands beside percentages and days": ("t\tday\tx\n0,5%\t03.04\t1.250\n", "x", ":decimal=point"),
     "hashes after an empty column": ("line\tshot\tt\n\t#1\t2\n\t#2\t3\n", "t", "comments=none"),
@@ -132,9 +132,22 @@ NAMED = {
     "hashes after an unnamed column": ("\tshot\tt\n\t#1\t2\n\t#2\t3\n", "t", "comments=none"),
     "thousands beside ordinals": ("no\tt\tx\n1.\t1,5\t980\n2.\t2,75\t1.250\n", "x", ":decimal=point"),
     "thousands beside items and days": ("no\tday\tt\tx\n1.1\t13.04\t1,5\t980\n1.2\t14.04\t0,75\t1.250\n", "x", ":decimal=point"),
-    "a list beside short decimals": ("t\tchannels\tw\n2.250\t3\t2.5\n1.500\t1,2\t1\n", "t", [2.25, 1.5]),
-    "a list from 0 beside sure decimals": ("t\tchannels\tw\n2.250\t0,1\t1\n1.500\t2\t-2.5\n", "t", [2.25, 1.5]),
+    "a list beside short decimals": ("t\tchannels\tw\n2.250\t3\t2.5\n1.500\t1,2\t1\n", "t", ":decimal=point"),
+    "a list from 0 beside sure decimals": ("t\tchannels\tw\n2.250\t0,1\t1\n1.500\t2\t-2.5\n", "t", ":decimal=point"),
     "a first row whose remark is a unit": ("station,t,w\nA,,wt\nB,1.5,\nC,2,\n", "t", "empty_rows=nan"),
+    "that list, as stated": ("t\tchannels\n2.250\t3\n1.500\t1,2\n", "t,decimal=point", [2.25, 1.5]),
+    "thousands beside a list and a day": ("x\tt\tday\n1.250\t1,5\t13.04\n", "x", ":decimal=point"),
+    "thousands beside a number with both marks": ("x\tt\n1.250\t1.234,5\n", "x", ":decimal=point"),
+    "thousands beside millions": ("x t\n1.250 1.234.567\n", "x", ":decimal=point"),
+    "thousands beside a quoted decimal comma": ('x,t\n980,1\n1.250,"0,75"\n', "x", ":decimal=point"),
+    "thousands beside a row that is not chosen": ("x\tphase\n0,5\tS\n1.250\tP\n", "x,phase=P", ":decimal=point"),
+    "three decimals beside dates and English thousands": ('x,day,n,m\n1.250,1.2.2020,"12,500","1,234.5"\n', "x", [1.25]),
+    "three decimals below two, beside a quoted list": ('x,t\n0.25,1\n1.250,"1,2"\n', "x", [0.25, 1.25]),
+    "an empty line in a single column": ("t\n1\n\n3\n", "t", "line 3 is empty"),
+    "an empty line above a single column": ("t\n\n2\n3\n", "t", "line 2 is empty"),
+    "an empty line in a single column, as no row": ("t\n1\n\n3\n", "t,empty_rows=skip", [1, 3]),
+    "empty lines after a single column": ("t\n1\n3\n\n\n", "t", [1, 3]),
+    "an empty line in one of two columns": ("t,x\n1,2\n\n3,4\n", "t", [1, 3]),
     "three decimals beside a list": ("channels\tx\n1,2\t0.980\n1,3\t1.250\n", "x", [0.98, 1.25]),
     "pandas's header of two levels": (",t,t\n,mean,std\nstation,,\nA,1.5,2\n", "mean", "line 3"),
     "a column of units, and no values": ("t,unit\n,mm\n,mm\n", "t", [NAN, NAN]),
@@ -168,6 +181,11 @@ PLAIN = {
     "pandas's Series": ("0\n5.5\n6.0\n", "", "line 1"),
     "pandas's numbers, as stated": ("0,1\n5.5,6.5\n", "header=numbers", [[5.5, 6.5]]),
     "no numbers of pandas, as stated": ("0,1\n5.5,6.5\n", "header=none", [[0, 1], [5.5, 6.5]]),
+    "an empty line in a single column": ("1\n \n3\n", "", "line 2 is empty"),
+    "an empty line in a single column, as a row": ("1\n\n3\n", "empty_rows=nan", [[1], [NAN], [3]]),
+    "an empty line between rows that end in a separator": ("1,\n\n3,\n", "empty_rows=nan", [[1], [3]]),
+    "a column of decimal commas, as stated": ("1,5\n2,5\n", "decimal=comma", [[1.5], [2.5]]),
+    "integers above a quoted decimal comma, as stated": ('1,5\n2,"0,5"\n', "decimal=comma", [[1, 5], [2, 0.5]]),
     "a failed export": ("", "", "found none"),
     "edges below their names": ("# from,to\n0,1\n2,0\n", "", [[0, 1], [2, 0]]),
     "a wavelet below its name": ("amp\n0\n0.25\n", "", [[0], [0.25]]),
@@ -222,6 +240,17 @@ def test_a_column_by_its_name(tmp_path, case):
 @pytest.mark.parametrize("case", PLAIN)
 def test_plain_numbers(tmp_path, case):
     check(tmp_path, [None, None], *PLAIN[case])
+
+
+@pytest.mark.parametrize("way", [["--interpret"], ["-n", 2]], ids=str)
+def test_unmarked_lines_above_plain_numbers_are_named_once(tessel, tmp_path, way):
+    for name in "ab":
+        (tmp_path / f"{name}.csv").write_text("# a comment\nSurvey of May\nlost,broken\n1,2\n")
+    program = 'for name in ["a", "b"] { input m: [0..?, 0..?] f64 from "{name}.csv%s"; print sum(m) }'
+    run = tessel("run", tessel.write(program % ""), *way)
+    assert run.stdout == "3\n3\n" and run.stderr.count("skipped") == 1
+    assert 'a.csv, skipped line 2, "Survey of May"; line 3, "lost,broken"' in run.stderr
+    assert "skipped" not in tessel("run", tessel.write(program % ":header=line3"), *way).stderr
 
 
 def test_masks_as_fortran_and_numpy_write_them(tmp_path):

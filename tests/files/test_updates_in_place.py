@@ -198,6 +198,8 @@ def test_a_table_that_was_read_whole_keeps_its_titles_and_comments(tessel, tmp_p
     ("x,y,\n1,2,good\n", '[0..?] (x: f64, y: f64) from "t.csv"', "t", None),
     ("x y\n1 2 # noisy\n3 4\n", '[0..?] (x: f64, y: f64) from "t.csv"', "t", "x y\n1 2 # noisy\n3 4\n"),
     ("x;y\n1;2\n", '[0..?, 0..?] f64 from "t.csv:decimal=comma"', "t / 2", "x;y\n0,5;1\n"),
+    ("x,y\n1,2\n", '[0..?, 0..?] f64 from "t.csv:decimal=comma"', "t / 2", 'x,y\n"0,5","1"\n'),
+    ("1,5;2,5;3\n", '[0..?] f64 from "t.csv"', "1.5 * t", '"2,25"\n"3,75"\n"4,5"\n'),
     ("T,y\n1,2\n", '[0..?] (T: f64, y: f64) from "t.csv"', "(t = 9 * t.T, T = t.T, y = t.y)", "T,y,t\n1,2,9\n"),
     ("5\n6\n7\n", '[0..2] f64 from "t.csv" at 1', "t", None),
 ])
@@ -205,6 +207,15 @@ def test_a_table_is_updated_as_it_was_read(tessel, tmp_path, way, before, readin
     (tmp_path / "t.csv").write_text(before)
     run = tessel("run", tessel.write(f'input t: {reading}\nlet u = {written}\nwrite u to "t.csv"'), *way, status=0 if after else 1)
     assert (tmp_path / "t.csv").read_text() == (after or before) and (after or "would be lost" in run.stderr)
+
+
+@pytest.mark.parametrize("option", ["", ":decimal=comma"])
+@pytest.mark.parametrize("text, shape", [("1,5;2,5;3\n", "0..?"), ("1,5 2,5 3\n", "0..?"), ('"1,5"\n"2,5"\n3\n', "0..?"),
+                                         ('3\n"1,5" # noisy\n"2,5"\n', "0..?"), ('"1,5","2,5"\n3,0\n', "0..?, 0..?")])
+def test_a_table_with_decimal_commas_reads_as_it_was_updated(tessel, tmp_path, text, shape, option):
+    (tmp_path / "t.csv").write_text(text)
+    program = tessel.write(f'input t: [{shape}] f64 from "t.csv{option}"\nprint sum(t)\nwrite 1.5 * t to "t.csv"')
+    assert [tessel("run", program, "--interpret").stdout for _ in range(3)] == ["7\n", "10.5\n", "15.75\n"]
 
 
 def test_a_part_does_not_take_the_place_of_the_whole(tessel, tmp_path):
@@ -441,8 +452,7 @@ def test_a_scalar_dataset_stays_one_and_is_updated_once(tessel, tmp_path, way):
             assert file["dt"].shape == () and file["dt"][()] == 0.25
 
 
-@pytest.mark.parametrize("name, shape, expected", [("line/a", (3,), ("x",)), pytest.param("a", (2, 3), ("time", "x"), marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="new_netcdf_variable_misses_an_unlimited_dimension"))])
+@pytest.mark.parametrize("name, shape, expected", [("line/a", (3,), ("x",)), ("a", (2, 3), ("time", "x")), ("line/a", (2,), ("time",))])
 def test_a_new_variable_gets_unlimited_dimensions_and_those_of_groups_above(tmp_path, name, shape, expected):
     with netCDF4.Dataset(path := tmp_path / "m.nc", "w") as file:
         file.createDimension("time", None)
@@ -458,8 +468,7 @@ def test_a_new_variable_gets_unlimited_dimensions_and_those_of_groups_above(tmp_
         assert file[name].shape == (1, 7) and file["v"].shape == (2, 3)
 
 
-@pytest.mark.parametrize("width", [3, pytest.param(2, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="new_netcdf_variable_reads_back_shorter_than_it_is_published"))])
+@pytest.mark.parametrize("width", [3, 2])
 def test_a_new_variable_reads_back_as_it_is_published_when_another_grows(tessel, tmp_path, width):
     with netCDF4.Dataset(tmp_path / "m.nc", "w") as file:
         file.createDimension("time", None)
@@ -468,3 +477,42 @@ def test_a_new_variable_reads_back_as_it_is_published_when_another_grows(tessel,
     look = 'input r: [0..?, 0..?] f64 from "m.nc:raw"\nprint size(r)'
     work = f'input v: [0..?, 0..?] f64 from "m.nc:v"\nwrite v to "m.nc:raw"\nvar g: [0..5, 0..{width}] f64\nwrite g to "m.nc:v"\n'
     assert len({tessel("run", tessel.write(text), "--interpret").stdout for text in (work + look, look)}) == 1
+
+
+@WAYS
+@pytest.mark.parametrize("reads, writes", [*((reads, "for k in 3..6 { var g: [0..k, 0..7] f64; V; A }") for reads in (False, True)),
+                                           (False, "var g: [0..5, 0..7] f64; V; A; V")])
+def test_a_variable_gets_its_dimension_however_many_writes_are_passed_over(tessel, tmp_path, way, reads, writes):
+    with netCDF4.Dataset(tmp_path / "m.nc", "w") as file:
+        file.createDimension("time", None)
+        file.createDimension("x", 7)
+        file.createVariable("v", "f8", ("time", "x"))[:] = np.ones((2, 7))
+    writes = writes.replace("V", 'write g to "m.nc:v"').replace("A", 'write g to "m.nc:a"')
+    tessel("run", tessel.write('input v: [0..?, 0..?] f64 from "m.nc"\n' * reads + writes), *way)
+    with netCDF4.Dataset(tmp_path / "m.nc") as file:
+        assert file["a"].dimensions == ("time", "x") and file["a"].shape == (5, 7)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_random_writes_to_a_growing_netcdf_file_read_back_as_they_are_published(tessel, tmp_path, seed):
+    rng = random.Random(seed)
+    width, length = rng.choice([2, 3, 4]), 2
+    with netCDF4.Dataset(tmp_path / "m.nc", "w") as file:
+        file.createDimension("time", None)
+        file.createDimension("x", width)
+        file.createVariable("v", "f8", ("time", "x"))[:] = np.ones((length, width))
+        file.createVariable("time", "f8", ("time",))[:] = np.ones(length)
+    put(f"{tmp_path}/m.nc:older", np.ones((length, width)))
+    ranks, work = {"v": 2, "time": 1, "older": 2}, 'input first: [0..?] f64 from "m.nc:time"\n'
+    for step in range(7):
+        name = rng.choice(["v", "time", "older", "a", "b", "c"])
+        length += rng.choice([0, 1, 1]) if name in ("v", "time") else 0
+        rows = length if name in ("v", "time") else rng.choice([length, length, length, 2, length + 1])
+        ranks[name] = ranks[name] if name in ("v", "time") else rng.choice([1, 2])
+        element = rng.choice(["f64", "f32", "int"])
+        vector, matrix = f"[0..{rows}] {element} = 7", f"[0..{rows}, 0..{width}] {element} = 7"
+        work += f'var w{step}: {vector if ranks[name] == 1 else rng.choice([matrix, f"[0..{rows}] f64[{width}]"])}\nwrite w{step} to "m.nc:{name}"\n'
+    look = "".join(f'input r_{name}: [{", ".join(["0..?"] * rank)}] f64 from "m.nc:{name}"\nprint size(r_{name}), sum(r_{name})\n'
+                   for name, rank in ranks.items())
+    way = [["--interpret"], ["-n", 2], ["--interpret"], ["--simulate-machines", 2]][seed % 4]
+    assert tessel("run", tessel.write(work + look), *way).stdout == tessel("run", tessel.write(look), "--interpret").stdout

@@ -2,6 +2,9 @@
 // what a file says, so it only ever sees one inside a Sandbox.
 #pragma once
 
+#include <map>
+#include <optional>
+
 #include "base/files/source.h"
 
 namespace tessel::files {
@@ -55,9 +58,18 @@ bool is_marked_by_its_values(const std::string& placement);
 /// Whether the dataset there is an enumeration, or can grow, as no dataset of pieces is or can.
 bool would_lose_by_pieces(const Location& old);
 
+/// A write that is not in its file yet. If it makes a new variable, its dimensions are chosen by
+/// the lengths that they have after the `earlier` writes.
+struct PendingVariable {
+  Shape shape;
+  std::map<std::string, Shape> earlier;
+  TESSEL_FIELDS(shape, earlier)
+};
+
 /// The shape that a NetCDF variable will have once the datasets of those names and shapes are in
 /// its file. Empty unless they make one of its dimensions longer.
-Shape grown_shape(const Location& variable, std::map<std::string, Shape> writes);
+Shape grown_shape(const Location& variable, std::map<std::string, Shape> writes,
+                  std::optional<PendingVariable> pending = std::nullopt);
 bool would_lengthen_a_dimension(const std::string& file, std::map<std::string, Shape> writes);
 
 /// As the program named it.
@@ -73,7 +85,8 @@ class Hdf5Merger {
   ~Hdf5Merger();
 
   /// If `from` is empty, it only makes room. Throws Malformed if the dataset cannot be there.
-  void add(const std::string& placement, const std::string& from);
+  /// A step that may not lengthen a NetCDF dimension leaves that to a later one.
+  void add(const std::string& placement, const std::string& from, bool may_lengthen = true);
 
  private:
   std::string file_;

@@ -287,28 +287,27 @@ std::vector<std::string> list_sources(const std::vector<std::string>& files) {
   return {sources.begin(), sources.end()};
 }
 
-Shape shape_after(const Location& location, const std::map<std::string, Shape>& writes) {
-  const Hdf5Id variable = open_dataset(location), file = open_file(location.path);
-  if (!has_dimensions(variable) || !(is_netcdf(location) || is_made_as_netcdf(variable))) return {};
-  const Shape before = netcdf_shape(variable);
-  Shape after = before;
-  for (const auto& [name, shape] : writes)
-    if (const auto other = find_dataset(file, stored_name(file, name)))
-      grow_with(variable, after, *other, shape);
+Shape shape_after(const Location& location, const std::map<std::string, Shape>& writes,
+                  const std::optional<PendingVariable>& pending) {
+  const Hdf5Id file = open_file(location.path);
+  const Lengths lengths = lengths_given_by(file, writes);
+  if (lengths.empty()) return {};
+  const std::string name = stored_name(file, location.meant_dataset());
+  const std::optional<Hdf5Id> old = pending ? find_dataset(file, name) : open_dataset(location);
+  if (!is_netcdf(location) && !is_made_as_netcdf(old ? *old : file)) return {};
+  // A scalar variable stays one.
+  if (old && netcdf_shape(*old).empty() && (!pending || pending->shape == Shape{1})) return {};
+  const bool is_new = pending && !(old && has_own_dimensions(*old));
+  const Shape before = is_new ? pending->shape : netcdf_shape(*old);
+  const References dimensions =
+      is_new ? foresee_dimensions(file, name, before, lengths_given_by(file, pending->earlier))
+             : dimensions_of(*old);
+  const Shape after = lengthened(before, dimensions, lengths);
   return after == before ? Shape() : after;
 }
 
 bool has_longer_write(const std::string& path, const std::map<std::string, Shape>& writes) {
-  const Hdf5Id file = open_file(path);
-  return std::ranges::any_of(writes, [&](const auto& write) {
-    Sandbox::note_progress();
-    const std::optional<Hdf5Id> old = find_dataset(file, stored_name(file, write.first));
-    if (!old) return false;
-    const Shape before = netcdf_shape(*old);
-    Shape after = before;
-    grow_with(*old, after, *old, write.second);
-    return after != before;
-  });
+  return !lengths_given_by(open_file(path), writes).empty();
 }
 
 std::uint64_t hash_sources(const Location& location) {

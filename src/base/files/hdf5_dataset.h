@@ -44,7 +44,8 @@ class Hdf5Dataset {
 DatasetPlace list_links(const Location& location);
 std::vector<std::string> list_sources(const std::vector<std::string>& files);
 std::uint64_t hash_sources(const Location& location);
-Shape shape_after(const Location& location, const std::map<std::string, Shape>& writes);
+Shape shape_after(const Location& location, const std::map<std::string, Shape>& writes,
+                  const std::optional<PendingVariable>& pending);
 /// Whether any variable of the file would get such a shape.
 bool has_longer_write(const std::string& path, const std::map<std::string, Shape>& writes);
 

@@ -143,12 +143,25 @@ H5O_info_t info_of(hid_t object) {
 
 bool is_scalar(hid_t space) { return hdf5().H5Sget_simple_extent_type(space) == H5S_SCALAR; }
 
+/// Runs of elements in their order, which cut each dimension evenly. The shape has no 0.
+std::vector<hsize_t> chunk_for(const Shape& shape) {
+  std::int64_t room = 1 << 16;
+  std::vector<hsize_t> chunk(shape.size());
+  for (std::size_t d = shape.size(); d-- > 0;) {
+    const std::int64_t parts = (shape[d] + room - 1) / room;
+    chunk[d] = (shape[d] + parts - 1) / parts;
+    room /= std::int64_t(chunk[d]);
+  }
+  return chunk;
+}
+
 /// One dataset on its way into an open draft.
 class Placing {
  public:
-  Placing(hid_t file, const PlaceDataset& request)
+  Placing(hid_t file, const PlaceDataset& request, bool may_lengthen)
       : file_(file),
         request_(request),
+        may_lengthen_(may_lengthen),
         name_(request.name.c_str()),
         shape_(request.shape),
         type_(packed_type(request.item)),
@@ -164,19 +177,24 @@ class Placing {
       }
       const Hdf5Id space(hdf5().H5Dget_space(*old));
       if (is_scalar(space) && shape_ == Shape{1} && request_.pieces.empty()) shape_.clear();
-      const bool is_alike = hdf5().H5Sget_simple_extent_type(space) != H5S_NULL &&
-                            extents_of(space) == shape_ &&
+      const bool has_that_shape =
+          hdf5().H5Sget_simple_extent_type(space) != H5S_NULL && extents_of(space) == shape_;
+      keeps_dimensions_ = !request_.is_netcdf || has_own_dimensions(*old) ||
+                          (has_that_shape && has_those_to_choose(file_, request_.name, *old));
+      if (!keeps_dimensions_) detach_chosen_dimensions(*old);
+      const bool is_alike = keeps_dimensions_ && has_that_shape &&
                             hdf5().H5Tequal(Hdf5Id(hdf5().H5Dget_type(*old)), type_) > 0;
-      if (!is_alike) detach_chosen_dimensions(*old);
-      has_old_dimensions_ = has_dimensions(*old);
-      if (has_old_dimensions_) expect_to_fit_dimensions(*old, space);
-      if (has_old_dimensions_ || !request_.is_netcdf) keep_growing(*old, space);
+      if (has_dimensions(*old)) expect_to_fit_dimensions(*old, space);
+      if (has_dimensions(*old) || !request_.is_netcdf) keep_growing(*old, space);
       if (request_.is_netcdf) prepare_for_values(*old, *old, request_, type_);
       // Reusing it is what makes a second writing give the same bytes as the first.
       if (const auto offset = offset_of(*old, bytes_);
           offset && request_.pieces.empty() && is_alike)
         return offset;
-      if (can_grow() && request_.values.empty()) return std::nullopt;
+      if (can_grow()) {
+        const bool lengthens = has_dimensions(*old) && netcdf_shape(*old) != shape_;
+        if (lengthens ? !may_lengthen_ : request_.values.empty()) return std::nullopt;
+      }
       return fill(replace(std::move(*old)));
     }
     return fill(create());
@@ -315,7 +333,7 @@ class Placing {
       name_types(file_, request_.item, name >= "0u" ? "0type" : "+type");
     }
     std::vector<Hdf5Id> dimensions;
-    if (request_.is_netcdf && !has_old_dimensions_ && request_.pieces.empty())
+    if (request_.is_netcdf && !keeps_dimensions_ && request_.pieces.empty())
       dimensions = choose_dimensions(file_, request_.name, shape_);
     grow_with(dimensions);
     if (!request_.pieces.empty()) {
@@ -336,18 +354,15 @@ class Placing {
 
   /// Lets a new variable grow along those that are unlimited.
   void grow_with(const std::vector<Hdf5Id>& dimensions) {
-    std::vector<hsize_t> limits, chunk;
+    std::vector<hsize_t> limits;
     for (const Hdf5Id& dimension : dimensions) {
       const bool is_unlimited =
           limits_of(Hdf5Id(hdf5().H5Dget_space(dimension))).at(0) == H5S_UNLIMITED;
-      const hsize_t extent = shape_[limits.size()];
-      chunk.push_back(is_unlimited || limits.size() + 2 < shape_.size()
-                          ? 1
-                          : std::clamp<hsize_t>(extent, 1, 512));
-      limits.push_back(is_unlimited ? H5S_UNLIMITED : extent);
+      limits.push_back(is_unlimited ? H5S_UNLIMITED : shape_[limits.size()]);
     }
     if (std::ranges::count(limits, H5S_UNLIMITED) == 0) return;
     limits_ = limits;
+    const std::vector<hsize_t> chunk = chunk_for(shape_);
     hdf5_check(hdf5().H5Pset_chunk(creation_, int(chunk.size()), chunk.data()), "chunks");
     set_netcdf_fill(creation_, std::nullopt, type_);
   }
@@ -371,12 +386,13 @@ class Placing {
 
   hid_t file_;
   const PlaceDataset& request_;
+  bool may_lengthen_;
   const char* name_;
   Shape shape_;  // The request's, or none for a scalar variable.
   Hdf5Id type_;
   std::int64_t bytes_;
   Hdf5Id creation_;
-  bool has_old_dimensions_ = false;
+  bool keeps_dimensions_ = false;
   std::vector<hsize_t> limits_;  // Empty unless the dataset is to be able to grow.
 };
 
@@ -405,15 +421,15 @@ void mark_like(const PlaceDataset& draft, const std::string& old_path) {
       !holds_netcdf_variable(old_file, draft.name))
     return;
   const std::optional<Hdf5Id> old = find_dataset(old_file, stored_name(old_file, draft.name));
-  if (!old || info_of(*old).fileno != info_of(old_file).fileno) return;
+  if (old && info_of(*old).fileno != info_of(old_file).fileno) return;
   Hdf5Id file = open_for_adding(draft.draft);
-  if (const std::optional<Hdf5Id> dataset = find_dataset(file, draft.name)) {
+  if (const std::optional<Hdf5Id> dataset = find_dataset(file, draft.name); dataset && old) {
     prepare_for_values(*dataset, *old, draft, packed_type(draft.item));
     if (draft.is_stored && !draft.follows_reals &&
         packing_of(*old).value_or(NetcdfPacking()).is_single)
       write_text(*dataset, kUnpacksAsSingle, "true");
-    if (is_made_as_netcdf(*old)) write_text(file, "_NCProperties", "version=2");
   }
+  if (is_made_as_netcdf(old ? *old : old_file)) write_text(file, "_NCProperties", "version=2");
   hdf5_check(hdf5().H5Fclose(file.release()), "to write the file");
 }
 
@@ -426,12 +442,12 @@ bool is_more_than_values(const Location& old) {
           std::ranges::count(limits_of(Hdf5Id(hdf5().H5Dget_space(*dataset))), H5S_UNLIMITED) > 0);
 }
 
-std::optional<std::int64_t> place_dataset(PlaceDataset request) {
+std::optional<std::int64_t> place_dataset(PlaceDataset request, bool may_lengthen) {
   Hdf5Id file = open_for_adding(request.draft);
   expect_groups_within(file, request.name);
   request.is_netcdf |= is_made_as_netcdf(file) || holds_netcdf_variable(file, request.name);
   if (request.is_netcdf) request.name = stored_name(file, request.name);
-  const std::optional<std::int64_t> offset = Placing(file, request).run();
+  const std::optional<std::int64_t> offset = Placing(file, request, may_lengthen).run();
   remove_unshown_pieces(file);
   hdf5_check(hdf5().H5Fflush(file, H5F_SCOPE_LOCAL), "to write the file");
   hdf5_check(hdf5().H5Fclose(file.release()), "to write the file");

@@ -8,7 +8,7 @@
 
 namespace tessel::files {
 
-std::optional<std::int64_t> place_dataset(PlaceDataset request);
+std::optional<std::int64_t> place_dataset(PlaceDataset request, bool may_lengthen = true);
 
 /// Shows `visit` the packed elements of the request's file of values, a few megabytes at a time.
 void visit_values(const PlaceDataset& request,

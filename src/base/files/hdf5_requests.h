@@ -91,11 +91,19 @@ struct WeighPieces {
   TESSEL_FIELDS(old)
 };
 
+/// As `Hdf5Merger::add` has it. Gives what its PlaceDataset gives.
+struct MergeDataset {
+  PlaceDataset place;
+  bool may_lengthen = true;
+  TESSEL_FIELDS(place, may_lengthen)
+};
+
 /// Gives the shape of `grown_shape`.
 struct FindGrowth {
   OpenDataset where;
   std::map<std::string, Shape> writes;
-  TESSEL_FIELDS(where, writes)
+  std::optional<PendingVariable> pending;
+  TESSEL_FIELDS(where, writes, pending)
 };
 
 /// Gives the answer of `would_lengthen_a_dimension`.
@@ -111,9 +119,9 @@ struct FindMatlabVariable {
   TESSEL_FIELDS(where)
 };
 
-using Hdf5Request =
-    std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases, PlaceDataset,
-                 FindMatlabVariable, MarkAsIfMerged, WeighPieces, FindGrowth, FindAnyGrowth>;
+using Hdf5Request = std::variant<OpenDataset, Box, ListLinks, ListPieces, HashSources, ListAliases,
+                                 PlaceDataset, FindMatlabVariable, MarkAsIfMerged, WeighPieces,
+                                 FindGrowth, FindAnyGrowth, MergeDataset>;
 
 /// Answers the library's question about a borrowed file. As pread, it stops at the file's end.
 std::string read_borrowed(const std::shared_ptr<Loan>& loan, std::string_view question);

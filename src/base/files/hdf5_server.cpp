@@ -47,6 +47,9 @@ class Server {
   std::string operator()(const PlaceDataset& place) {
     return encoding::encode(place_dataset(place));
   }
+  std::string operator()(const MergeDataset& merge) {
+    return encoding::encode(place_dataset(merge.place, merge.may_lengthen));
+  }
   std::string operator()(const MarkAsIfMerged& mark) {
     borrow_if_lent(mark.old);
     mark_like(mark.draft, mark.old.location.path);
@@ -58,7 +61,7 @@ class Server {
   }
   std::string operator()(const FindGrowth& find) {
     borrow_if_lent(find.where);
-    return encoding::encode(shape_after(find.where.location, find.writes));
+    return encoding::encode(shape_after(find.where.location, find.writes, find.pending));
   }
   std::string operator()(const FindAnyGrowth& find) {
     return encoding::encode(has_longer_write(find.file, find.writes));

@@ -66,8 +66,9 @@ bool would_lose_by_pieces(const Location& old) try {
   return false;  // The publisher will say what is wrong.
 }
 
-Shape grown_shape(const Location& variable, std::map<std::string, Shape> writes) try {
-  FindGrowth request{{variable}, std::move(writes)};
+Shape grown_shape(const Location& variable, std::map<std::string, Shape> writes,
+                  std::optional<PendingVariable> pending) try {
+  FindGrowth request{{variable}, std::move(writes), std::move(pending)};
   if (variable.loan) request.where.borrowed_bytes = variable.loan->size();
   return Hdf5Process(std::bind_front(read_borrowed, variable.loan)).ask_for<Shape>(request);
 } catch (const Malformed&) {
@@ -92,11 +93,12 @@ Hdf5Merger::Hdf5Merger(std::string file)
 Hdf5Merger::~Hdf5Merger() = default;
 
 /// A variable along an unlimited dimension lies in chunks, which only the library can fill.
-void Hdf5Merger::add(const std::string& placement, const std::string& from) {
+void Hdf5Merger::add(const std::string& placement, const std::string& from, bool may_lengthen) {
   PlaceDataset request = encoding::decode<PlaceDataset>(placement).value();
   request.draft = file_;
   request.values = from;
-  const auto offset = library_->ask_for<std::optional<std::int64_t>>(request);
+  const auto offset =
+      library_->ask_for<std::optional<std::int64_t>>(MergeDataset{request, may_lengthen});
   if (!offset || from.empty() || !request.pieces.empty()) return;
   copy_range(open_draft(from, O_RDONLY), request.values_offset, open_draft(file_, O_WRONLY),
              *offset, volume(request.shape) * packed_bytes(element_of(request.item)));

@@ -11,7 +11,6 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/files/file_server.h"
-#include "base/files/paths.h"
 
 namespace tessel::files {
 namespace {
@@ -141,17 +140,8 @@ std::optional<std::string> bound_output(const Bindings& bound, const std::string
 
 Location find_input(const std::string& name, const std::string& directory, const Bindings& bound,
                     const IsWritten& is_written) {
-  if (const auto path = bound_input(bound, name)) {
-    Location location = for_array(locate(*path, "", is_written), name);
-    location.is_own_file |= std::ranges::none_of(bound, [&](const auto& other) {
-      std::error_code error;
-      return other.first != name && other.first != "input:" + name &&
-             !other.first.starts_with("output:") &&
-             (entry_of(locate(other.second).path) == entry_of(location.path) ||
-              fs::equivalent(locate(other.second).path, location.path, error));
-    });
-    return location;
-  }
+  if (const auto path = bound_input(bound, name))
+    return for_array(locate(*path, "", is_written), name);
   const fs::path stem = fs::path(directory) / name;
   const std::vector<std::string> found = files_named(name, directory, is_written);
   if (found.size() == 1) return {.path = found[0], .name = name};

@@ -36,7 +36,7 @@ struct Location {
   /// SEG-Y it is a trace header, for a table a column, and for raw binary the RawLayout.
   std::string dataset;
   std::string name;  // What the program calls the input or output, if anything.
-  /// The file is meant for this array alone, so its only dataset will do, whatever its name.
+  /// The file is named after this array, so its only dataset will do, whatever its name.
   bool is_own_file = true;
   int memory = -1;             // If it is an argument of a resident job, the descriptor of those.
   std::shared_ptr<Loan> loan;  // If this machine lacks the file, and reads the submitter's.

@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <mutex>
+#include <set>
 
 #include "base/errors.h"
 #include "base/files/audience.h"
@@ -309,6 +311,18 @@ void expect_integers_if_stored(const Location& location, const Type& element) {
 
 Intake Reader::intake() const {
   return intake_of(*opened_->source, opened_->location, array_, opened_->whole.shape);
+}
+
+void Reader::tell_of_skipped_lines() const {
+  constexpr std::size_t kMostTold = 20;  // A job may read a million files, each with its own title.
+  static std::mutex mutex;
+  static std::set<std::string> told;
+  const std::string& lines = opened_->source->skipped_lines;
+  if (lines.empty()) return;
+  const std::scoped_lock lock(mutex);
+  if (told.size() == kMostTold || !told.insert(lines).second) return;
+  fmt::print(stderr, "tessel: above the numbers of {}, skipped {}{}\n", opened_->location.path,
+             lines, told.size() == kMostTold ? ". No more such lines will be named" : "");
 }
 
 Intake foresee_intake(const Location& location, const Declared& array) {

@@ -29,6 +29,9 @@ class Reader {
 
   const Declared& array() const { return array_; }
   Intake intake() const;
+  /// Names a table's `skipped_lines` on the standard error, unless this process has named the same
+  /// before. One of the readers of an array calls this.
+  void tell_of_skipped_lines() const;
 
   /// If the file lists entries, how many: a bound on the nonzeros, known without reading them.
   std::optional<std::int64_t> listed_entries() const;

@@ -23,6 +23,8 @@ class Source {
   Element element;
   /// How many more rows the file has than `shape`, since the path's options chose among them.
   std::int64_t rows_left_out = 0;
+  /// The lines of a table that were passed over although nothing marks them, quoted for a message.
+  std::string skipped_lines;
   std::string dataset;      // In an HDF5 file, the name of the one that was found.
   std::string linked_file;  // And its file, if an external link led to another.
 };

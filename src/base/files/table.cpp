@@ -7,6 +7,7 @@
 #include <charconv>
 #include <cmath>
 #include <map>
+#include <ranges>
 #include <sstream>
 
 #include "base/files/strided.h"
@@ -49,6 +50,17 @@ std::optional<std::size_t> line_index_in(const std::string& word, std::string_vi
   return line - 1;
 }
 
+/// The last few, since those are the likeliest to be rows.
+std::string quoted(const std::map<std::int64_t, std::string>& lines) {
+  constexpr std::size_t kMostShown = 5;
+  const std::size_t hidden = lines.size() - std::min(lines.size(), kMostShown);
+  std::vector<std::string> parts;
+  if (hidden > 0) parts.push_back(fmt::format("{} from line {} on", hidden, lines.begin()->first));
+  for (const auto& [number, text] : lines | std::views::drop(hidden))
+    parts.push_back(fmt::format("line {}, \"{:.80}\"", number, text));
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
 class Table : public BufferedSource {
  public:
   Table(std::unique_ptr<ByteSource> contents, const std::string& choices, const Type& wanted)
@@ -86,6 +98,7 @@ class Table : public BufferedSource {
     layout_ = survey_table(*contents_, std::move(columns), choice, stated_);
     shape = {layout_.rows};
     rows_left_out = layout_.rows_left_out;
+    skipped_lines = quoted(layout_.skipped);
   }
 
   void take_as_matrix(const std::vector<Column>& columns) {
@@ -110,7 +123,7 @@ class Table : public BufferedSource {
     std::istringstream list(choices);
     for (std::string word; std::getline(list, word, ',');) {
       if (word == "decimal=point" || word == "decimal=comma") {
-        stated_decimal_ = word == "decimal=point" ? '.' : ',';
+        stated_.decimal_mark = word == "decimal=point" ? '.' : ',';
       } else if (word == "empty_rows=nan" || word == "empty_rows=skip") {
         stated_.keeps_empty_rows = word == "empty_rows=nan";
       } else if (word == "comments=none" || word == "comments=skip") {
@@ -166,13 +179,13 @@ class Table : public BufferedSource {
   }
 
   void expect_clear_decimals(const Column& column, std::string_view cell) const {
-    if (stated_decimal_) {
-      if (cell.find(stated_decimal_ == '.' ? ',' : '.') != cell.npos)
+    if (stated_.decimal_mark) {
+      if (cell.find(stated_.decimal_mark == '.' ? ',' : '.') != cell.npos)
         refuse(column, "the decimal mark that the path names", "Remove what separates thousands");
       return;
     }
     if (!may_be_thousands(cell)) return;
-    const bool may_use_commas = layout_.separator == ';' || layout_.others_favour_commas;
+    const bool may_use_commas = layout_.separator == ';' || layout_.may_group_by_points;
     const bool is_comma = cell[cell.size() - 4] == ',';
     if (is_comma ? layout_.has_commas && !layout_.has_points
                  : !layout_.has_commas && (layout_.has_points || !may_use_commas))
@@ -236,7 +249,6 @@ class Table : public BufferedSource {
   TableLayout layout_;
   std::map<std::string, std::vector<std::string>> patterns_;  // That choose rows, by column.
   TableLayout::Stated stated_;
-  char stated_decimal_ = 0;
   bool is_matrix_ = false;
 
   std::optional<TableCursor> cursor_;

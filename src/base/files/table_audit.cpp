@@ -29,11 +29,22 @@ Initial initial_of(std::string_view cell) {
 
 bool is_flag(std::string_view cell) { return cell.size() == 1 && cell[0] >= 'A' && cell[0] <= 'Z'; }
 
-/// `,,` may set off groups of rows, or be a sample that is missing in every column.
+/// `,,` may set off groups of rows, or be a sample that is missing in every column. So may an empty
+/// line in a single column, unless it only ends the file.
 class EmptyRows {
  public:
   void see_blank(const TableLayout& layout, std::string_view text, LineNumber line) {
-    if (layout.is_empty_row(text)) keep_first(first_, line);
+    if (!layout.is_empty_row(text)) return;
+    const bool has_cells = layout.separator != ' ' && text.find(layout.separator) != kNone;
+    keep_first(has_cells ? first_ : first_line_, line);
+  }
+
+  void see_row(const TableLayout& layout) const {
+    if (first_line_ != 0 && !layout.stated.keeps_empty_rows)
+      throw Malformed(
+          fmt::format("line {} is empty, so in a single column it may be a missing value or no "
+                      "row. Add :empty_rows=nan or :empty_rows=skip to the path",
+                      first_line_));
   }
 
   /// In a list of things that have names or numbers, a row without one is none of them.
@@ -52,7 +63,7 @@ class EmptyRows {
   }
 
  private:
-  LineNumber first_ = 0;
+  LineNumber first_ = 0, first_line_ = 0;  // With separators, and without.
 };
 
 /// `#7,0.5` is a row that was struck out if the others begin like `6`. If none does, or most are
@@ -211,37 +222,21 @@ class ExtraCells {
   std::set<std::string> labels_;
 };
 
-/// Which decimal mark the cells of all the columns speak for. A mark may also make a list, `1,2`,
-/// an item's number, `1.1`, or a day, `13.04`, so a cell such as `0,5` outweighs those.
-class DecimalMarks {
- public:
-  void see_row(std::string_view row, const Cells& cells) {
-    if (point_ == Sign::sure || row.find_first_of(",.") == kNone) return;
-    for (std::string_view cell : cells) {
-      cell = cell.substr(0, cell.find_last_not_of("% ") + 1);
-      const std::size_t mark = cell.find_first_of(",.");
-      if (mark == kNone || !starts_as_number(cell)) continue;
-      Sign& best = cell[mark] == ',' ? comma_ : point_;
-      if (const Sign sign = sign_in(cell, mark); sign > best && is_number(cell)) best = sign;
-    }
-  }
-
-  [[nodiscard]] bool favour_commas() const { return comma_ > point_; }
-
- private:
-  enum class Sign { none, weak, sure };
-
-  static Sign sign_in(std::string_view cell, std::size_t mark) {
-    const bool is_ordinal_or_day = cell.ends_with('.') || (cell[0] == '0' && cell.find('.') == 2);
-    if (is_ordinal_or_day || may_be_thousands(cell)) return Sign::none;
-    const bool may_be_two_counts =
-        mark > 0 && cell.substr(0, mark) != "0" && cell.find_first_not_of("0123456789,.") == kNone;
-    const bool is_short = mark <= 2 && cell.size() <= mark + 3;
-    return may_be_two_counts && (cell[mark] == ',' || is_short) ? Sign::weak : Sign::sure;
-  }
-
-  Sign comma_ = Sign::none, point_ = Sign::none;
-};
+/// Whether it starts with a number in which a point would separate thousands: `0,5`, `1.234,5 kg`
+/// or `1.234.567`. A list such as `1,2` cannot be told from one.
+bool may_group_by_points(std::string_view cell) {
+  if (!starts_as_number(cell)) return false;
+  cell = cell.substr(0, cell.find_first_not_of("0123456789.,", 1));
+  const std::size_t comma = cell.find(',');
+  if (comma != kNone)
+    return comma + 1 < cell.size() && cell.find_first_of(".,", comma + 1) == kNone &&
+           !may_be_thousands(cell);
+  const std::size_t point = cell.find('.');
+  bool has_groups = point != cell.rfind('.') && may_be_thousands(cell.substr(0, point + 4));
+  for (std::size_t at = point; has_groups && at < cell.size(); at += 4)
+    has_groups = cell[at] == '.' && at + 4 <= cell.size();
+  return has_groups;
+}
 
 class Audit {
  public:
@@ -271,8 +266,8 @@ class Audit {
     extra_cells_.finish(layout_);
     totals_.finish(contents, layout_, first_row_);
     empty_rows_.finish(layout_, first_row_);
-    layout_.others_favour_commas = decimal_marks_.favour_commas();
-    if (!layout_.is_width_settled) --layout_.width;
+    layout_.has_empty_last_column = !layout_.is_width_settled;
+    if (layout_.has_empty_last_column) --layout_.width;
   }
 
  private:
@@ -282,13 +277,16 @@ class Audit {
     other_headers_.see_row(layout_, cells_, line);
     if (is_blank(row)) return layout_.chooses(cells_);
     if (first_row_.empty()) split_cells(first_text_ = row, layout_.separator, first_row_);
+    empty_rows_.see_row(layout_);
     marked_rows_.see_row(cells_);
     extra_cells_.see_row(layout_, row, cells_, line);
+    if (!layout_.has_points && !layout_.may_group_by_points)
+      layout_.may_group_by_points = std::ranges::any_of(cells_, may_group_by_points);
     if (layout_.chooses_rows() && !layout_.chooses(cells_)) return false;
     if (layout_.stated.keeps_empty_rows != true) expect_no_heading(row, line);
     if (layout_.stated.may_have_totals) totals_.see_row(row, cells_, first_row_, line);
     if (row[row.find_last_not_of(' ')] != layout_.separator) layout_.is_width_settled = true;
-    if (layout_.separator != ',' || row.find('"') != kNone) note_decimals(row);
+    note_decimals(row);
     return true;
   }
 
@@ -335,10 +333,9 @@ class Audit {
 
   /// A number such as 0,5 or 12.25 shows which mark is the decimal one.
   void note_decimals(std::string_view row) {
-    const bool has_comma = row.find(',') != kNone;
-    if (layout_.separator != ',') decimal_marks_.see_row(row, cells_);
-    const bool doubts_points = layout_.separator != ',' && !layout_.has_points;
-    if ((!has_comma || layout_.has_commas) && !(doubts_points && row.find('.') != kNone)) return;
+    const bool may_show_commas = !layout_.has_commas && row.find(',') != kNone &&
+                                 (layout_.separator != ',' || row.find('"') != kNone);
+    if (!may_show_commas && (layout_.has_points || row.find('.') == kNone)) return;
     for (const Column& column : layout_.columns)
       if (column.index < cells_.size())
         note_mark(cells_[column.index], layout_.has_commas, layout_.has_points);
@@ -355,7 +352,6 @@ class Audit {
   OtherHeaders other_headers_;
   Totals totals_;
   ExtraCells extra_cells_;
-  DecimalMarks decimal_marks_;
 
   std::pair<std::string, LineNumber> lone_title_;
   std::string first_text_;

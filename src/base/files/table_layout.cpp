@@ -18,15 +18,14 @@ bool TableLayout::uses(std::size_t index) const {
 
 TableLayout::Role TableLayout::role_of(std::string_view line) const {
   if (is_blank(line))
-    return stated.keeps_empty_rows == true && (width == 1 || is_empty_row(line)) ? Role::row
-                                                                                 : Role::blank;
+    return stated.keeps_empty_rows == true && is_empty_row(line) ? Role::row : Role::blank;
   if (line == header || units.contains(line) || titles.contains(line)) return Role::header;
   return stated.has_comments != false && is_comment(line) ? Role::comment : Role::row;
 }
 
 bool TableLayout::is_empty_row(std::string_view line) const {
   const std::size_t separators = separator == ' ' ? 0 : std::ranges::count(line, separator);
-  return separators > 0 && separators + 1 >= width;
+  return separators + 1 >= width + (has_empty_last_column ? 1 : 0);
 }
 
 bool TableLayout::fits(const Cells& cells) const {

@@ -9,6 +9,7 @@
 // names the line and the option that settles it.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/files/elements.h"
@@ -28,6 +29,7 @@ struct TableLayout {
   struct Stated {
     std::optional<bool> keeps_empty_rows, has_comments, has_column_numbers, has_row_names;
     bool may_have_totals = true;
+    char decimal_mark = 0;
     std::optional<std::size_t> header_index;  // Of its line, from 0. All above it is skipped.
     std::optional<std::size_t> units_index;   // All from the header down to it is skipped.
   };
@@ -47,13 +49,15 @@ struct TableLayout {
   std::vector<std::string> names;  // The header's cells, with any empty ones at its end.
   std::set<std::string, std::less<>> units;  // The lines that go with the header.
   std::int64_t doubtful_line = 0;  // The first row's number, if it may be one more of those.
-  std::set<std::string, std::less<>> titles;  // Other lines above the rows that may come again.
+  std::set<std::string, std::less<>> titles;    // Other lines above the rows that may come again.
+  std::map<std::int64_t, std::string> skipped;  // Unmarked lines above plain numbers, by number.
   std::vector<Held> held;
   char separator = ' ';
-  bool has_commas = false, has_points = false;  // As decimal marks.
-  bool others_favour_commas = false;            // By all the columns, read or not.
+  bool has_commas = false, has_points = false;  // As decimal marks, in the cells that are read.
+  bool may_group_by_points = false;             // Some cell, read or not, is like 0,5 or 1.234.567.
   std::size_t width = 0;
-  bool is_width_settled = false;  // Otherwise a last column that is always empty is none.
+  bool is_width_settled = false;       // Otherwise a last column that is always empty is none.
+  bool has_empty_last_column = false;  // Which `width` no longer counts.
   std::int64_t rows = 0, rows_left_out = 0;  // Those that are chosen, and the others.
   std::vector<TableCursor::Place> places;    // Of every kRowsPerPlace-th row.
 
@@ -62,7 +66,7 @@ struct TableLayout {
   bool uses(std::size_t index) const;
   /// Of a line below the header. Files that were joined repeat that, and their titles.
   Role role_of(std::string_view line) const;
-  /// Whether a blank line has the separators of a row.
+  /// Whether a blank line has the separators of a row, which in a single column are none.
   bool is_empty_row(std::string_view line) const;
   /// Whether they are as many as a row has, but for empty ones at the end.
   bool fits(const Cells& cells) const;

@@ -15,15 +15,28 @@ using Line = TopLines::Line;
 
 constexpr std::size_t kNone = std::string_view::npos;
 
-/// The first by which the line has only values.
-std::optional<char> separator_of(std::string_view line) {
+/// The first by which the line has only values. One value by itself shows none but a space.
+std::optional<char> separator_of(std::string_view line, bool commas_are_decimal) {
   Cells cells;
+  const auto gives_values = [&](char separator) {
+    return (separator == ' ' || line.find(separator) != kNone) &&
+           split_cells(line, separator, cells) && cells.size() > (separator == ' ' ? 0U : 1U) &&
+           std::ranges::none_of(cells, is_text);
+  };
   for (const char separator : kSeparators)
-    if ((separator == ' ' || line.find(separator) != kNone) &&
-        split_cells(line, separator, cells) && !cells.empty() &&
-        std::ranges::none_of(cells, is_text))
+    if (!(separator == ',' && commas_are_decimal && gives_values(' ') && cells.size() == 1) &&
+        gives_values(separator))
       return separator;
   return std::nullopt;
+}
+
+/// With `decimal=comma`, `1,5` is one number, unless a quote among the rows, or a comma in the line
+/// above them, shows that commas also separate cells.
+bool has_bare_decimal_commas(TopLines& top, std::size_t index, const TableLayout& layout) {
+  return layout.stated.decimal_mark == ',' &&
+         (index == 0 || top.at(index - 1)->text.find(',') == kNone) &&
+         std::ranges::none_of(top.sample_from(index),
+                              [](std::string_view row) { return row.find('"') != kNone; });
 }
 
 /// Two tabs in a row may mark an empty cell, or only line up the columns. Gives the separator by
@@ -99,7 +112,9 @@ std::size_t account_for_titles(TopLines& top, std::size_t numbers, TableLayout& 
   for (std::size_t index = numbers; index-- > 0;) {
     const Line& line = *top.at(index);
     if (is_blank(line.text)) {
-      if (!has_title && layout.is_empty_row(line.text)) first_row = index;
+      if (!has_title && line.text.find(layout.separator) != kNone && layout.separator != ' ' &&
+          layout.is_empty_row(line.text))
+        first_row = index;
       continue;
     }
     if (is_comment(line.text)) continue;
@@ -112,6 +127,7 @@ std::size_t account_for_titles(TopLines& top, std::size_t numbers, TableLayout& 
     // Above a title, signs cannot stand for a row's numbers.
     if (layout.is_rule(line.text) || (has_title && is_all_signs(line.text))) continue;
     if (!is_title(line.text, layout)) refuse_for_lack_of_numbers(line);
+    layout.skipped.emplace(line.number(), line.text);
     if (std::exchange(has_title, true)) continue;
     if (may_be_a_row_of_remarks(top, index, layout)) refuse_for_lack_of_numbers(line);
     layout.is_width_settled = names_every_column(line.text, layout);
@@ -222,7 +238,8 @@ std::optional<std::size_t> first_values(TopLines& top, std::size_t index, TableL
   for (; top.at(index) != nullptr && titles.size() <= kMostTitles; ++index) {
     const Line& line = *top.at(index);
     if (is_blank(line.text) || is_comment(line.text)) continue;
-    if (const std::optional<char> separator = separator_of(line.text)) {
+    if (const std::optional<char> separator =
+            separator_of(line.text, has_bare_decimal_commas(top, index, layout))) {
       layout.separator = *separator == '\t' ? meaning_of_tabs(top, index) : *separator;
       return index;
     }

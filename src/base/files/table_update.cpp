@@ -76,7 +76,7 @@ std::optional<TableLayout> layout_for(const Location& old, const Intake& intake)
   for (const TableLayout::Column& column : layout.columns)
     if (!column.patterns.empty()) options += "," + column.name + "=*";
   if (layout.chooses_rows()) layout = survey();
-  layout.has_commas |= options.find("decimal=comma") != std::string::npos;
+  layout.has_commas |= layout.stated.decimal_mark == ',';
   return layout;
 } catch (const Malformed&) {
   return std::nullopt;
@@ -122,7 +122,11 @@ std::optional<TableForm> form_of_update(const Location& old, const TableLayout& 
   if (layout.width == 1 &&
       (layout.has_commas || layout.header.find(form.separator) != std::string::npos))
     form.separator = ';';
-  form.has_decimal_commas = layout.has_commas && form.separator != ',';
+  form.has_decimal_commas = layout.has_commas;
+  // In a single column of plain numbers, nothing else would show that a comma separates nothing.
+  const bool is_plain_column = layout.header.empty() && array.element.field_names.empty() &&
+                               form.order.size() * array.columns() == 1;
+  form.quotes_cells = form.has_decimal_commas && (form.separator == ',' || is_plain_column);
   std::multimap<std::int64_t, std::string> notes;
   const bool is_vector = layout.rows == 1 && array.shape == Shape{std::int64_t(layout.width)};
   const bool keeps_remarks = array.shape.at(0) == layout.rows &&

@@ -14,7 +14,7 @@ struct TableForm {
   TableForm(const Declared& array, char separator);
 
   char separator;
-  bool has_decimal_commas = false;
+  bool has_decimal_commas = false, quotes_cells = false;
   std::vector<std::size_t> order;                  // The element's field for each column.
   std::multimap<std::int64_t, std::string> notes;  // By the row that they come before.
   std::map<std::int64_t, std::string> remarks;     // By the row that they end.

@@ -40,6 +40,10 @@ void append_cell(fmt::memory_buffer& text, Number number, const std::byte* store
   if ((form.has_decimal_commas || form.separator == ';') &&
       may_be_thousands({cell.data(), cell.size()}))
     text.push_back('0');
+  if (form.quotes_cells) {
+    text.append(std::string_view(R"("")"));
+    std::rotate(text.begin() + start, text.end() - 1, text.end());
+  }
   text.push_back(form.separator);
 }
 

@@ -165,7 +165,8 @@ void UserFiles::fill(const Request& request, const std::string& name) const {
       if (has_values || is_marked_by_its_values(write->placement))
         values = fs::path(directory_of(stage_->target())) / write->file.stage / write->file.name;
       try {
-        merger->add(write->placement, values);
+        // The writes of a series that waits may differ in shape, and only the last one's is known.
+        merger->add(write->placement, values, has_values || !write->waits);
       } catch (const Malformed& problem) {
         // Only that refusal is sure to have changed nothing.
         if (!std::string_view(problem.what()).ends_with("a broken link")) throw;

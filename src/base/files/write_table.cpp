@@ -124,12 +124,19 @@ Shape WriteTable::grown_shape(const Location& location, std::int64_t after,
   const Datasets* const written = find(location.path);
   if (!written) return {};
   const std::string name = full_name(location.meant_dataset());
-  std::map<std::string, Shape> others;
-  for (const auto& [dataset, write] : *written)
-    if (dataset != name && !write.pending.empty() && after < write.number && write.number <= last)
-      others[dataset] = write.pending;
+  const auto pending_between = [&](std::int64_t low, std::int64_t high) {
+    std::map<std::string, Shape> others;
+    for (const auto& [dataset, write] : *written)
+      if (dataset != name && !write.pending.empty() && low < write.number && write.number <= high)
+        others[dataset] = write.pending;
+    return others;
+  };
+  std::map<std::string, Shape> others = pending_between(after, last);
   if (others.empty() || !is_there(location.path)) return {};
-  return files::grown_shape(with_loan(location), std::move(others));
+  std::optional<PendingVariable> pending;
+  if (const auto own = written->find(name); own != written->end() && !own->second.pending.empty())
+    pending = {own->second.pending, pending_between(INT64_MIN, own->second.number)};
+  return files::grown_shape(with_loan(location), std::move(others), std::move(pending));
 }
 
 bool WriteTable::has_changed(const Location& location, std::int64_t after,

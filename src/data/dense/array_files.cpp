@@ -131,6 +131,7 @@ files::Intake ArrayFiles::read(const files::Location& location, const files::Dec
   together(team_, [&] {
     files::Reader reader(location, declared);
     intake = reader.intake();
+    if (team_.rank() == 0) reader.tell_of_skipped_lines();
     // A sparse file's damage may lie in entries that no tile would look at.
     if (reader.listed_entries())
       reader.read_entries({team_.rank(), team_.size()}, [](const files::Entries&) {});

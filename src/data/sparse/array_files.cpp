@@ -29,6 +29,7 @@ std::optional<Sorted> read_entries(collectives::Team& team, const files::Locatio
   dense::together(team, [&] {
     reader.emplace(location, declared);
     if (intake) *intake = reader->intake();
+    if (team.rank() == 0) reader->tell_of_skipped_lines();
     if (const std::optional<std::int64_t> listed = reader->listed_entries())
       expected = share.end(*listed) - share.begin(*listed);
     else if (only_if_sparse)

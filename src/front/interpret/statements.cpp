@@ -245,6 +245,7 @@ Flow Interpreter::run(const tree::Read& stmt, Span) {
   for (const tree::TextPiece& position : stmt.file.start)
     location.start.push_back(from_bytes<std::int64_t>(evaluate(*position.value).data()));
   files::Reader reader(location, describe(stmt.array, shape));
+  reader.tell_of_skipped_lines();
   reader.read_run(0, files::volume(shape), target.elements.data());
   files::Intake intake = reader.intake();
   intake.is_own = meant.write != 0;
@@ -283,8 +284,10 @@ Flow Interpreter::run(const tree::Write& stmt, Span) {
   else
     files::write_array(location, declared, source.elements.data(), options);
   outcome_.outputs.push_back(location.path);
-  note_write(location, waits && files::format_of(location) == files::Format::hdf5 ? declared.shape
-                                                                                  : files::Shape());
+  files::Shape stored = declared.shape;
+  unfold(declared.element, stored);
+  const bool is_pending = waits && files::format_of(location) == files::Format::hdf5;
+  note_write(location, is_pending ? stored : files::Shape());
   return Flow::next;
 }
 

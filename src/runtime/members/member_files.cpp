@@ -82,8 +82,10 @@ const MemberFiles::Own& MemberFiles::own() {
       own_->table.add(opened->location.path, *opened->intake);
     const auto* write = std::get_if<Wrote>(&event);
     if (!write) continue;
+    files::Shape stored = dense::shape_of(write->region);
+    unfold(write->array_in(worker_.plan).element, stored);
     own_->table.add(write->location.path, files::part_written(write->location),
-                    {own_->events, dense::shape_of(write->region)});
+                    {own_->events, stored});
     own_->names.add(write->location.path, own_->events);
   }
   return *own_;
