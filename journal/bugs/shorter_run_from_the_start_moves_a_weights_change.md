@@ -1,4 +1,4 @@
-# A shorter run from the start moves a weight's change for good (open)
+# A shorter run from the start moves a weight's change for good
 
 **Found by.** A lead from a check of a fix.
 
@@ -8,7 +8,7 @@
 
 A shorter warm-up does the same, since a place is only an iteration's number.
 
-**Not fixed.** We worked three cures through, and built none.
+**At first not fixed.** We worked three cures through, and built none.
 
 | Option | Verdict |
 |---|---|
@@ -16,4 +16,6 @@ A shorter warm-up does the same, since a place is only an iteration's number.
 | Keep the first place beside the new one, for the next run from the start | The short job may also go on from its checkpoint, which has the new weight. A later run from the start would then differ from it. And changes are made in order, so the restored one would hold later ones back |
 | Refuse to start over after a weight's change | Most such runs number their iterations as before, and are right. Which do not is known only at their end |
 
-**Test.** Expected to fail: `test_a_shorter_run_does_not_move_a_weights_change_for_good` in `tests/launch/test_steered_histories.py`.
+**Fix.** [A job only moves forward](../only-forward.md). No job runs from the start any more, so the lower limit is refused.
+
+**Test.** `test_a_change_follows_the_last_iteration_and_keeps_its_place` in `tests/launch/test_only_forward.py`.

@@ -1,4 +1,4 @@
-# Simulated histories that still fail (open)
+# Simulated histories that still failed
 
 **Found by.** The simulator of histories. The million seeds from 60,000,000 on gave two complaints, and those from 70,000,000 on gave five, with the attempt below. None has been tried on the real programs.
 
@@ -9,6 +9,6 @@
 | 70330539 | The same on many machines | The directory was restored, so its log lacks the file, and then every checkpoint was lost | None |
 | 70366547 | A job runs from the start although its files held all its results | Restoring the outputs lost the staged writes that a leftover had held back, and the leftover was then taken back | Keeping a leftover that holds a like write [left another history's datasets in it](../one-history.md#the-simulator) |
 
-**Fix.** **Not fixed.** The referee was not changed for any of them.
+**Fix.** [A job only moves forward](../only-forward.md) deleted the code behind the last three: runs from the start, and leftovers. For the first, `recall_changes` now writes a whole new list, which one fact makes the job's.
 
-**Test.** `test_these_still_do` in `tests/faults/test_simulated_histories.py`, expected to fail.
+**Test.** `tests/faults/test_simulated_histories.py`. The simulator has fewer steps at which to draw a kill, so these seeds now tell other stories; the journal entry has the fresh seeds that were run instead.

@@ -45,11 +45,6 @@ files::Names Folder::look(const std::string& pattern) {
   const bool is_complete = here.size() == 1 && files::exact_pattern(here[0]) == pattern;
   if (!is_complete && !worker_.job.submitter.addresses.empty())
     here = files::united(here, worker_.host.lender()->find_matches(pattern, here));
-  if (const job::Job& job = worker_.job; !job.leftovers.empty())
-    std::erase_if(here, [&](const std::string& name) {
-      return job.leftovers.contains(
-          files::entry_of(std::filesystem::path(job.input_directory) / name));
-    });
   return here;
 }
 

@@ -104,7 +104,7 @@ def test_with_checkpoints_off_a_crash_in_the_final_write_leaves_no_draft(integer
     assert not [path for path in (job.directory / "out").iterdir() if path.name.startswith(".")]
 
 
-def test_a_finished_job_that_read_its_own_files_can_be_run_again(tessel):
+def test_a_finished_job_that_read_its_own_files_names_one_that_is_gone(tessel):
     program = tessel.write(
         "var a, old: [0..100] int\n"
         'write a to "latest.npy"\n'
@@ -119,5 +119,5 @@ def test_a_finished_job_that_read_its_own_files_can_be_run_again(tessel):
     first, second = tessel(*command), tessel(*command)
     assert "finished earlier" in second.stderr and "running on" not in second.stderr
     (tessel.directory / "out" / "latest.npy").unlink()
-    third = tessel(*command)
-    assert "runs from the start" in third.stderr and first.stdout == second.stdout == third.stdout
+    third = tessel(*command, status=1)
+    assert "latest.npy" in third.stderr and "running on" not in third.stderr and first.stdout == second.stdout

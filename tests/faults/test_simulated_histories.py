@@ -12,18 +12,16 @@ PLANTED = {
     "the frontier is not synced": ("life", "frontier.cpp", "further, Durability::synced", "further, Durability::cached", "came again"),
     "a change ignores shown lines": ("life", "frontier.cpp", "place().after(shown)", "place().after({shown.iterations})", "came again"),
     "a change ignores published files": ("life", "history.cpp", "{publisher.beyond_published()}", "{}", "another history stays"),
-    "the same on one machine": ("life", "saved_outputs.cpp", "frontier.raise({write.iteration + 1});", "", "another history stays"),
-    "a failed job's files stay": ("life", "saved_outputs.cpp", "attic.restore(leftover.old_name, path);", "", "another history stays"),
-    "a retry takes them back too soon": ("life", "saved_outputs.cpp", "may_recur &= !has_change", "may_recur = false", "not made again"),
-    "an earlier run's files stay unnamed": (PUBLISHER, "publisher.cpp", "if (!versions.empty())", "if (false)", "is not named"),
-    "a change falls beyond the failure": ("life", "saved_outputs.cpp", "if (failed_after)", "if (false)", "did not finish"),
+    "a write is published before its save": (PUBLISHER, "publisher.cpp", "admit_before(saved);", "admit_before(kAll);", "before a save covered it"),
+    "an earlier end's files stay unnamed": (PUBLISHER, "publisher.cpp", "write.hash == 0 || known", "true || known", "is not named"),
     "a change follows an end that is taken back": ("life", "history.cpp", "end.iterations - 1", "end.iterations", "did not finish"),
     "closing lines stay": ("life", "history.cpp", "records_.shorten_log(*facts_.lasting);", "", "log is of another history"),
-    "a spent limit follows the last iteration": ("life", "history.cpp", "if (is_spent(name))", "if (false)", "raised in vain"),
-    "results that stand are computed again": ("life", "history.cpp", "results.lost == LostOutputs::none && !has_change", "false", "computed again"),
-    "no result is shielded": ("life", "history.cpp", "if (late) results.standing.clear();", "results.standing.clear();", "intact result"),
-    "a finished job always starts over": ("life", "history.cpp", "records_.may_have_checkpoint()", "false", "thrown away"),
-    "a job is applied to its own result": ("life", "history.cpp", "finished.\n    records_.require_inputs(course);", "", "own result"),
+    "a spent limit follows the last iteration": ("life", "history.cpp", "asked_.contains(name) &&", "false &&", "raised in vain"),
+    "results that stand are computed again": ("life", "history.cpp", "!has_change && has_log && results.missing.empty()", "false", "computed again"),
+    "no result is shielded": ("life", "history.cpp", "records_.reopen(standing);", "records_.reopen({});", "intact result"),
+    "a finished job never repeats its end": ("life", "history.cpp", "save && save->can_repeat(write)", "false", "could go on was refused"),
+    "a lost output passes for published": ("life", "history.cpp", "if (!lost.empty())", "if (false)", "without a result"),
+    "a job is applied to its own result": ("life", "history.cpp", "records_.require_inputs(Course::repeat_end);", "", "own result"),
     "a restored output directory passes": (PUBLISHER, "publisher.cpp", "*found < known->second", "false", "without a result"),
 }
 
@@ -38,14 +36,9 @@ def test_no_history_breaks_a_rule():
 
 
 @pytest.mark.parametrize("seed", [9_704, 19_571, 1_000_612, 1_020_734, 1_033_387,
-                                  10_051_174, 10_075_026, 10_122_579, 10_594_757, 20_156_730, 20_292_313, 30_328_592, 50_000_798, 50_003_962])
+                                  10_051_174, 10_075_026, 10_122_579, 10_594_757, 20_156_730, 20_292_313, 30_328_592, 50_000_798, 50_003_962,
+                                  60_187_000, 60_605_996, 70_330_539, 70_366_547])
 def test_nor_does_one_that_did(seed):
-    assert simulate(SIMULATOR, seed, 1).returncode == 0
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/simulated_histories_that_still_fail.md")
-@pytest.mark.parametrize("seed", [60_187_000, 60_605_996, 70_330_539, 70_366_547])
-def test_these_still_do(seed):
     assert simulate(SIMULATOR, seed, 1).returncode == 0
 
 

@@ -104,7 +104,8 @@ def test_what_was_written_without_the_submitter_is_published_by_the_next(machine
     if is_lost:
         assert LOST in machines.finish(75).stderr
         machines.submit()
-        machines.join("ab")
+        assert "u.npy" in machines.finish(1).stderr and not (machines.data / "u.npy").exists()
+        return
     machines.finish()
     assert os.listdir(machines.data) == ["u.npy"] and np.load(machines.data / "u.npy")[0] == 71
 
@@ -184,8 +185,8 @@ def test_a_published_file_is_the_users_and_is_named_if_it_is_gone(machines, path
     assert is_named_as_gone(machines.finish()) and list(files_in(machines.data)) == ["last.npy"]
 
 
-def test_a_submitter_whose_disk_is_from_before_a_run_from_the_start_catches_up(machines):
-    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k % 200 == 10 { write u to "u.npy" } }')
+def test_a_submitter_whose_disk_is_from_before_the_end_was_repeated_catches_up(machines):
+    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k % 280 == 10 { write u to "u.npy" } }\nwrite u to "u.npy"')
     job, earlier = machines.directory / "job", machines.directory / "earlier"
     machines.pace.hold(100)
     machines.submit()
@@ -198,18 +199,18 @@ def test_a_submitter_whose_disk_is_from_before_a_run_from_the_start_catches_up(m
     machines.finish()
 
     (machines.data / "u.npy").unlink()
-    machines.pace.hold(150)
-    (machines.pace.folder / "reached-150").unlink()
+    machines.pace.hold(299)
+    (machines.pace.folder / "reached-299").unlink()
     machines.submit()
     machines.join("ab")
-    machines.pace.wait_for(150)
+    machines.pace.wait_for(299)
     machines.kill_submitter()
     shutil.rmtree(job)
     earlier.rename(job)
     machines.submit("--pause-limit", 30)
-    machines.pace.release(150)
+    machines.pace.release(299)
     machines.finish()
-    assert np.load(machines.data / "u.npy")[0] == 211
+    assert np.load(machines.data / "u.npy")[0] == 300
 
 
 def test_what_status_learns_meanwhile_does_not_vouch_for_it(machines):
@@ -289,7 +290,9 @@ def test_an_error_blames_no_output_that_is_in_place(machines):
     machines.pace.release(100)
     said = machines.finish(1).stderr
     assert "no longer there" not in said and "changed since" not in said
-    assert np.load(machines.data / "u.npy")[0] == 200 and datasets(machines.data / "all.h5") == {"u": 200}
+    saved = machines.tessel.status("job")["saved"]
+    assert np.load(machines.data / "u.npy")[0] == saved and datasets(machines.data / "all.h5") == {"u": saved}
+    assert [np.load(path)[0] for path in machines.data.glob("unpublished-*/u.npy")] == [200] * (saved < 200)
 
 
 def test_no_worker_goes_on_before_an_output_has_arrived(machines):
@@ -304,7 +307,7 @@ def test_no_worker_goes_on_before_an_output_has_arrived(machines):
         assert sum(u) < 0""")
     machines.submit()
     machines.join("ab")
-    assert machines.finish(1).stdout == "1\n" and np.load(machines.data / "u.npy")[-1] == 1
+    assert machines.finish(1).stdout == "1\n" and np.load(next(machines.data.glob("unpublished-*/u.npy")))[-1] == 1
 
 
 def test_no_copy_of_an_output_is_left_on_a_machine_or_is_ever_open_to_others(machines):
@@ -451,8 +454,7 @@ def test_a_finished_job_vouches_only_for_what_it_wrote(tessel, tmp_path, damage)
     tessel("run", program, *SIMULATED)
     assert "remove" in tessel("run", program, *SIMULATED).stderr
     damage(tmp_path / "u.npy")
-    tessel("run", program, *SIMULATED)
-    assert np.load(tmp_path / "u.npy")[0] == 120
+    assert "u.npy" in tessel("run", program, *SIMULATED, status=1).stderr
 
 
 def test_it_vouches_for_its_datasets_whatever_is_added_beside_them(tessel, tmp_path):
@@ -462,8 +464,8 @@ def test_it_vouches_for_its_datasets_whatever_is_added_beside_them(tessel, tmp_p
     assert "remove" in tessel("run", program, *SIMULATED).stderr
     with h5py.File(tmp_path / "u.h5", "a") as file:
         file["u"][:] = 5
-    tessel("run", program, *SIMULATED)
-    assert datasets(tmp_path / "u.h5") == {"picks": 7, "u": 1}
+    assert "u.h5:/u" in tessel("run", program, *SIMULATED, status=1).stderr
+    assert datasets(tmp_path / "u.h5") == {"picks": 7, "u": 5}
 
 
 def test_a_lost_piece_is_written_again_from_the_last_checkpoint(machines):
@@ -623,11 +625,11 @@ def test_others_may_add_to_a_file_that_no_reading_with_a_value_in_its_path_could
     assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 119}
 
 
-def test_a_machine_that_slept_through_the_end_delivers_nothing_to_a_run_from_the_start(machines):
+def test_a_machine_that_slept_through_the_end_delivers_nothing_to_a_later_run(machines):
     options = ["--machines", 1, "--spares", 2]
     for name in "abcd":
         machines.own_folder(name)
-    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 60 or k == 160 { write u to "u.npy" } }')
+    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 60 or k == 160 { write u to "u.npy" } }\noutput last = u')
     machines.pace.hold(60)
     machines.submit(*options)
     machines.join("abc")
@@ -641,14 +643,15 @@ def test_a_machine_that_slept_through_the_end_delivers_nothing_to_a_run_from_the
     machines.pace.release(60)
     machines.finish()
 
-    (machines.data / "u.npy").unlink()
+    (machines.data / "last.npy").unlink()
     run = machines.submit(*options)
     (machines.pace.folder / "reached-62").unlink()
     workers = {worker["pid"] for worker in sleeper["workers"]}
     for pid in workers:
         os.kill(pid, signal.SIGCONT)
     wait_until(lambda: machines.pace.has_reached(62) or workers <= machines.pace.workers_that_left(), "its write")
-    assert "from the start" in run.stderr and not (machines.data / "u.npy").exists()
+    wait_until(lambda: "waiting for" in run.stderr or "attached" in run.stderr, "its keeper")
+    assert np.load(machines.data / "u.npy")[0] == 161 and not (machines.data / "last.npy").exists()
 
 
 READING_BACK = """var u, last: [0..100] f64
@@ -841,12 +844,12 @@ def test_a_job_that_has_lost_an_output_replaces_no_input(machines):
     machines.join("ab")
     machines.finish()
     assert np.load(machines.data / "u.npy")[0] == np.load(machines.data / "model.npy")[0] == 60
-    assert sorted(os.listdir(machines.data)) == ["model.npy", "u.npy"]
+    assert sorted(name.split("-")[0] for name in os.listdir(machines.data)) == ["model.npy", "u.npy", "unpublished"]
 
 
 @pytest.mark.parametrize("iteration", [3, 59])
 def test_a_job_that_ends_with_an_error_names_an_output_that_was_overwritten(machines, iteration):
-    """Unless no save covered the write. That is then published at the end."""
+    """Unless no save covered the write. That is then not published."""
     machines.write(f'var u: [0..100] f64\niterate k in 0..60 {{ u += 1; if k == {iteration} {{ write u to "u.npy" }} }}\nassert held(60) > sum(u)')
     machines.pace.hold(60)
     machines.submit()
@@ -856,7 +859,8 @@ def test_a_job_that_ends_with_an_error_names_an_output_that_was_overwritten(mach
     np.save(machines.data / "u.npy", np.zeros(100))
     machines.pace.release(60)
     is_named = "changed since the job wrote to it" in machines.finish(1).stderr
-    assert np.load(machines.data / "u.npy")[0] == (0 if is_named else 60)
+    assert np.load(machines.data / "u.npy")[0] == 0 and is_named == (iteration == 3)
+    assert [np.load(path)[0] for path in machines.data.glob("unpublished-*/u.npy")] == [60] * (iteration == 59)
 
 
 KILLS_THE_SANDBOX_ONCE = r"""
@@ -1042,6 +1046,9 @@ def test_nor_does_it_hinder_a_rerun(machines, lost):
     (machines.data / lost).unlink()
     keeper = machines.keeper()
     run = machines.start("--spares", 1)
+    if lost == "early.npy":
+        assert lost in run.wait(1).stderr and machines.tessel.status("job")["state"] == "finished"
+        return
     wait_until(lambda: machines.keeper() != keeper and (machines.directory / "job/addresses/client").exists(), "the next keeper")
     machines.join(others)
     run.wait()

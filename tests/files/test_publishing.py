@@ -66,8 +66,10 @@ def test_the_bytes_do_not_depend_on_which_writes_were_merged_together(tessel, tm
 
 @WAYS
 def test_an_error_leaves_all_that_was_written_before_it(tessel, tmp_path, way):
-    tessel("run", tessel.write(SNAPSHOTS.replace("COUNT", "5") + "assert sum(u) < 0"), *way, "--output", "out", "--job", "job", status=1)
+    tessel("run", tessel.write(SNAPSHOTS.replace("COUNT", "5") + "assert sum(u) < 0"), *way, "--output", "out", status=1)
     assert len(snapshots_in(tmp_path / "out/all.h5")) == 5 and os.listdir(tmp_path / "out") == ["all.h5"]
+    tessel("run", "program.tsl", *way, "--output", "named", "--job", "job", status=1)
+    assert sum(len(snapshots_in(path)) for path in tmp_path.glob("named/[!.]*/*all.h5")) + sum(len(snapshots_in(path)) for path in tmp_path.glob("named/all.h5")) == 5
 
 
 @WAYS

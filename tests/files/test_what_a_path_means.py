@@ -265,11 +265,10 @@ def test_a_members_copy_that_a_dead_run_left_is_removed_by_the_next(tessel, tmp_
     assert not left.exists()
 
 
-@pytest.mark.parametrize("kind", ["param", "tunable"])
-def test_a_run_from_the_start_in_a_used_directory_has_its_files_checked_too(tessel, tmp_path, kind):
+def test_a_new_job_in_a_used_directory_has_its_files_checked_too(tessel, tmp_path):
     tessel.write("1\n1\n", "model.csv")
     np.save(tmp_path / "start.npy", [1.0])
-    command = "run", tessel.write(f"{kind} k = 2\ninput model: [0..?] f64\nmodel *= k\noutput model"), "-n", 1, "--job", "job"
+    command = "run", tessel.write("param k = 2\ninput model: [0..?] f64\nmodel *= k\noutput model"), "-n", 1, "--job", "job"
     for _ in range(2):
         tessel(*command)
     assert "is this program's output" in tessel(*command, "--set=k=3", status=1).stderr

@@ -54,15 +54,6 @@ def test_clean_finds_the_second_disk_of_a_host_that_shares_nothing(tessel):
     assert not list(tessel.directory.glob("second/**/*.copy"))
 
 
-def test_a_run_from_the_start_takes_the_place_of_its_earlier_store(tessel):
-    program = tessel.write('tunable limit = 200\nvar c: [0..100] int\niterate k in 0..limit { c += 1; if k == 3 { write c to "c.npy" } }')
-    for _ in range(2):
-        tessel("run", program, "-n", 2, "--job", "job", *SIMULATED, "--scratch", "scratch")
-        wait_until(lambda: not tessel.processes(), "the nodes to leave")
-        (tessel.directory / "c.npy").unlink()
-    assert len(list(tessel.directory.glob("scratch/machine0/job-*"))) == 1
-
-
 def test_disks_that_were_copied_through_their_links_can_be_exported(tessel):
     def disks(top):
         return ["--scratch", f"{top}/a", "--scratch", f"{top}/b"]

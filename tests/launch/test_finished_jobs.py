@@ -71,49 +71,33 @@ def test_a_job_whose_results_stand_computes_nothing_even_after_a_move(tessel, tm
 def test_computing_a_lost_output_again_puts_no_earlier_version_over_another(held):
     held.allow()
     held.submit(*SIMULATED).wait()
-    for name in "out/early.npy", "events":
+    held.wait_until_gone()
+    shutil.rmtree(held.job / "scratch")
+    for name in "out/u.npy", "events":
         (held.directory / name).unlink()
     (held.directory / "trace").write_text("")
     held.allow(0)
-    again = held.submit(*SIMULATED)
+    again = held.submit(*SIMULATED, "--accept-older")
     held.run_to(190)
     held.tessel("stop", "job")
     again.wait(75)
-    assert (held.out / "early.npy").exists() and np.load(held.out / "latest.npy")[0] == 300
+    assert np.load(held.out / "latest.npy")[0] == 300
 
 
-@pytest.mark.parametrize("body", ["LOOP\nWRITES", "fn work(limit: int) { LOOP\nWRITES }\nwork(limit)"])
-def test_a_raised_limit_counts_although_other_iterations_follow_its_loop(tessel, tmp_path, body):
-    body = body.replace("LOOP", "iterate k in 0..limit { u += 1 }").replace("WRITES", 'for i in 0..3 { write u to "u{i}.npy"; print max(u) }')
-    tessel.write("tunable limit = 30\nvar u: [0..9] int\n" + body)
-    run(tessel, *SIMULATED)
-    assert run(tessel, *SIMULATED, "--set", "limit=70").stdout == "70\n" * 3 and np.load(tmp_path / "u0.npy")[0] == 70
-
-
-def test_other_values_still_change_only_after_the_last_iteration(tessel):
+def test_values_change_only_after_the_last_iteration(tessel):
     tessel.write("tunable limit = 30, step = 1\nvar u: [0..9] int\niterate k in 0..limit { u += step }\n"
-                 "if max(u) < 0 { iterate k in 0..3 { u += 1 } }\nprint max(u)")
+                 "print max(u)")
     run(tessel, *SIMULATED)
     assert run(tessel, *SIMULATED, "--set", "limit=40", "--set", "step=100").stdout == "1030\n"
 
 
-def test_also_after_an_earlier_change(tessel):
+def test_only_the_last_of_two_loops_can_go_on(tessel):
     tessel.write("tunable first = 30, second = 30\nvar u: [0..9] int\niterate k in 0..first { u += 1 }\niterate k in 0..second { u += 1000 }\nprint max(u)")
-    for settings, total in ([], 30030), (["--set", "second=40"], 40030), (["--set", "first=50"], 40050):
+    for settings, total in ([], 30030), (["--set", "second=40"], 40030):
         assert run(tessel, *SIMULATED, *settings).stdout == f"{total}\n"
-
-
-def test_a_change_during_such_a_run_does_not_wait_for_the_old_end(held):
-    held.write('tunable limit = 200, step = 1\nvar u: [0..9] int\niterate k in 0..limit { u += step + held(k) }\nfor i in 0..2 { write u to "u{i}.npy" }')
-    held.allow()
-    held.submit(*SIMULATED).wait()
-    (held.directory / "events").unlink()
-    (held.directory / "trace").write_text("")
-    held.allow(0)
-    run_and_kill(held, 1, *SIMULATED, "--set", "limit=300")
-    held.allow()
-    held.submit(*SIMULATED, "--set", "step=0").wait()
-    assert np.load(held.out / "u0.npy")[0] < 100
+    for first in 10, 50:
+        assert "`first`" in run(tessel, *SIMULATED, f"--set=first={first}", status=75).stderr
+    assert run(tessel, *SIMULATED).stdout == "40030\n"
 
 
 def test_a_finished_job_on_one_machine_goes_on_when_its_limit_is_raised(held):
@@ -123,22 +107,11 @@ def test_a_finished_job_on_one_machine_goes_on_when_its_limit_is_raised(held):
     step_until_saved(held, 1)
     held.allow()
     first.wait()
-    for limit, step, resumptions in (140, 1, 1), (150, 1, 2), (120, 1, 2), (120, 2, 2):
+    for resumptions, (limit, step, trips, total) in enumerate([(140, 1, 140, 140), (150, 1, 150, 150), (120, 1, 150, 150), (160, 2, 160, 170)], 1):
         result = held.submit(*ONE_MACHINE, f"--set=limit={limit}", *[f"--set=step={step}"] * (step > 1)).wait()
-        assert result.stdout == "".join(f"{line}\n" for line in [*range(limit), limit * step]) == (held.job / "log").read_text()
-        assert {path.name: np.load(path)[0] for path in held.out.iterdir()} == {"first.npy": 0, "back.npy": limit * step, "u.npy": limit * step}
+        assert result.stdout == "".join(f"{line}\n" for line in [*range(trips), total]) == (held.job / "log").read_text()
+        assert {path.name: np.load(path)[0] for path in held.out.iterdir()} == {"first.npy": 0, "back.npy": total, "u.npy": total}
         assert len(held.events("resumed")) == resumptions
-
-
-def test_its_last_point_stands_in_no_other_jobs_way(held):
-    held.write("tunable limit = 130\nvar u: [0..9] int\niterate k in 0..limit { u += 1 + held(k) }\nprint max(u)")
-    k = run_and_kill(held, 1, *ONE_MACHINE)
-    first = held.submit(*ONE_MACHINE, "--set", "limit=140")
-    step_until_saved(held, k)
-    held.allow()
-    first.wait()
-    held.write("tunable limit = 3\nprint limit")
-    assert held.submit(*ONE_MACHINE).wait().stdout == "3\n" and not (held.job / "restart.point").exists()
 
 
 def test_a_raised_limit_needs_no_new_start_in_a_job_that_reads_its_own_file(tessel):
@@ -150,7 +123,7 @@ def test_a_raised_limit_needs_no_new_start_in_a_job_that_reads_its_own_file(tess
 
 
 def test_a_changed_dataset_counts_although_the_job_wrote_to_its_file(tessel, tmp_path):
-    tessel.write('input speed: [0..4] f64 from "survey.h5"\nlet model = 2 * speed\nwrite model to "survey.h5"\nprint sum(model)')
+    tessel.write('input speed: [0..4] f64 from "survey.h5"\nvar model = speed\niterate k in 0..60 { model = 2 * speed }\nwrite model to "survey.h5"\nprint sum(model)')
     with h5py.File(tmp_path / "survey.h5", "w") as file:
         file["speed"] = np.ones(4)
     assert run(tessel, *SIMULATED).stdout == run(tessel, *SIMULATED).stdout == "8\n"
@@ -270,7 +243,7 @@ def test_a_rerun_on_one_machine_keeps_its_tunables_if_resized_or_killed(held):
     held.write("tunable limit = 100\nvar u: [0..100] int\niterate k in 0..limit { u += 1 + held(k) }\nprint max(u)\noutput u")
     held.allow()
     assert held.submit().wait().stdout == "100\n" and held.submit("--set", "limit=140").wait().stdout == "140\n"
-    words = ["run", "held.tsl", "--job", "job", "--output", "out", "-n", 5]
+    words = ["run", "held.tsl", "--job", "job", "--output", "out", "-n", 3]
     assert held.tessel(*words).stdout == held.submit().wait().stdout == "140\n"
     (held.out / "u.npy").unlink()
     held.tessel.write("", "trace")
@@ -282,35 +255,20 @@ def test_a_rerun_on_one_machine_keeps_its_tunables_if_resized_or_killed(held):
     assert held.submit().wait().stdout == "140\n"
 
 
-def test_lowering_a_first_limit_after_a_second_was_raised_prints_one_result(tessel):
-    tessel.write("tunable first = 30, second = 30\nvar u: [0..9] int\n"
-                 "iterate k in 0..first { u += 1 }\niterate k in 0..second { u += 1000 }\nprint max(u)")
-    run(tessel, *SIMULATED)
-    run(tessel, *SIMULATED, "--set", "second=40")
-    assert run(tessel, *SIMULATED, "--set", "first=10").stdout == "40010\n"
-
-
-def test_nor_does_a_change_that_the_shorter_run_never_comes_to(tessel):
-    tessel.write("tunable first = 30, scale = 1\nvar u: [0..9] int\n"
-                 "iterate k in 0..first { u += 1 }\niterate k in 0..3 { u += 1000; print k }\nprint scale * max(u)")
-    run(tessel, *SIMULATED)
-    run(tessel, *SIMULATED, "--set", "scale=2")
-    assert run(tessel, *SIMULATED, "--set", "first=10").stdout == "0\n1\n2\n6020\n"
-
-
 OTHER_OPTIONS = ["-n 2 --trap-nan", "-n 2 --checkpoint off", "-n 2 --tiles 4", "-n 3"]
 
 
 @pytest.mark.parametrize("options", OTHER_OPTIONS)
-def test_a_rerun_on_one_machine_with_another_option_does_not_forget_its_tunables(tessel, options):
+def test_another_option_does_not_replace_a_job_that_has_taken_a_change(tessel, options):
     tessel.write("tunable limit = 30\nvar u: [0..9] f64\niterate k in 0..limit { u += 1 }\noutput u")
-    for words in "-n 2 --set limit=35", "-n 2 --set limit=40", options, options:
-        tessel("run", "program.tsl", "--job", "job", *words.split())
+    for limit in 35, 40:
+        run(tessel, f"--set=limit={limit}")
+    tessel("run", "program.tsl", "--job", "job", *options.split(), status=1 if options == "-n 3" else 75)
     assert [np.load(path)[0] for path in tessel.directory.rglob("u.npy")] == [40]
 
 
 @pytest.mark.parametrize("options", OTHER_OPTIONS)
-def test_nor_is_it_applied_to_its_own_result(tessel, tmp_path, options):
+def test_nor_does_it_apply_one_to_its_own_result(tessel, tmp_path, options):
     tessel.write(UPDATING)
     np.save(tmp_path / "model.npy", np.zeros(4))
     run(tessel)
@@ -326,23 +284,26 @@ def test_a_requeued_sweep_gives_each_output_its_own_value(tessel, tmp_path, mach
         assert np.load(tmp_path / f"{limit}/u.npy")[0] == limit
 
 
-@pytest.mark.parametrize("body", ["iterate k in 0..n { u += 600 div n + held(k) }", "iterate k in n..300 { u += 1 + held(k - n) }",
-                                  "iterate k in 0..n { u += held(k) + 1 }\niterate k in 0..n { u += 1 }",
-                                  "iterate k in 0..200 { u += held(k) }\neach s in 0..n { u += 1 }"])
-def test_on_one_machine_any_other_raised_number_holds_from_the_start(held, body):
+@on_one_and_on_two
+@pytest.mark.parametrize("body, total", [("iterate k in 0..n { u += 600 div n + held(k) }", 700),
+                                         ("iterate k in 0..n { u += held(k) + 1 }\niterate k in 0..n { u += 1 }", 220)])
+def test_a_raised_limit_that_had_other_uses_leaves_those_as_they_were(held, machines, body, total):
     held.write(f"tunable n = 100\nvar u: [0..9] int\n{body}\nprint max(u)")
-    run_and_kill(held, 1, *ONE_MACHINE)
+    run_and_kill(held, 1, *machines)
     held.allow()
-    held.submit(*ONE_MACHINE).wait()
-    assert held.submit(*ONE_MACHINE, "--set=n=120").wait().stdout == held.tessel("run", "held.tsl", "--set=n=120").stdout
+    held.submit(*machines).wait()
+    assert held.submit(*machines, "--set=n=120").wait().stdout == f"{total}\n"
 
 
-def test_so_does_any_value_once_the_restart_point_is_removed(held):
+def test_a_change_follows_the_shown_lines_although_the_restart_point_is_removed(held):
     held.write("tunable n = 1\nvar u: [0..9] int\niterate k in 0..200 { u += n + held(k); print max(u) }")
-    run_and_kill(held, 1, *ONE_MACHINE)
+    first = held.submit(*ONE_MACHINE)
+    k = step_until_saved(held, 1)
+    wait_until(lambda: first.stdout.count("\n") == k, "the lines")
+    held.kill_everything()
     shutil.rmtree(held.job / "restart.point")
     held.allow()
-    assert held.submit(*ONE_MACHINE, "--set=n=2").wait().stdout.split() == [str(2 * k + 2) for k in range(200)]
+    assert held.submit(*ONE_MACHINE, "--set=n=2").wait().stdout.split() == [str(i + max(0, i - k)) for i in range(1, 201)]
 
 
 def test_a_requeued_script_repeats_no_stage_and_drops_none(tessel):
@@ -360,26 +321,28 @@ def test_a_job_that_fails_in_its_first_added_iteration_can_be_mended(tessel, mac
     assert run(tessel, *machines, "--set", "most=40").stdout == "40\n"
 
 
-@pytest.mark.parametrize("outer, settings, total", [("iterate", [], 90), ("each", [], 90), ("iterate", ["--set=passes=2"], 150)])
-def test_a_raised_inner_limit_counts(tessel, outer, settings, total):
+@pytest.mark.parametrize("outer, settings, total", [("iterate", ["--set=passes=2"], 150), ("for", ["--set=passes=2"], 180)])
+def test_a_raised_inner_limit_counts_in_an_added_pass(tessel, outer, settings, total):
     tessel.write(f"tunable limit = 60, passes = 1\nvar u: [0..9] int\n{outer} s in 0..passes {{\n"
                  "var p: [0..9] int\niterate k in 0..limit { p += 1 }\nu += p\n}\nprint max(u)")
     run(tessel, *SIMULATED)
     assert run(tessel, *SIMULATED, "--set=limit=90", *settings).stdout == f"{total}\n"
 
 
-COUNTING = 'tunable limit = 1000\nvar u: [0..9] int\nwrite u to "first.npy"\niterate k in 0..limit { u += 1 + held(k); print k }\nprint "done"'
+COUNTING = 'tunable limit = 1000\nvar u: [0..9] int\nwrite u to "first.npy"\niterate k in 0..limit { u += 1 + held(k); print k }\nprint "done"\noutput u'
 
 
 def test_a_limit_that_is_raised_while_a_lost_output_is_computed_takes_the_end_back(held):
     held.write(COUNTING)
     held.allow()
     held.submit(*SIMULATED).wait()
-    for name in "out/first.npy", "events":
+    held.wait_until_gone()
+    shutil.rmtree(held.job / "scratch")
+    for name in "out/u.npy", "events":
         (held.directory / name).unlink()
     held.tessel.write("", "trace")
     held.allow(0)
-    again = held.submit(*SIMULATED)
+    again = held.submit(*SIMULATED, "--accept-older")
     k = step_until_saved(held, 1)
     again.signal(signal.SIGUSR1)
     step_until(held, k, lambda: again.process.poll() is not None)
@@ -435,8 +398,7 @@ def test_that_a_job_would_meet_its_own_result_goes_by_what_it_will_read(tessel, 
         np.save(tmp_path / name / "model.npy", np.full(4, float(value)))
     for name, total in ("a", 60), ("b", 61):
         assert run(tessel, "--input", name, "--output", name).stdout == f"{total}\n"
-    (tmp_path / "b").rename(tmp_path / "c")
-    assert "c/model.npy" in run(tessel, "--input", "c", "--output", "c", status=75).stderr
+    assert "b/model.npy" in run(tessel, "--input", "b", "--output", "c", status=75).stderr
 
 
 def test_a_while_on_one_machine_goes_on_when_its_limit_is_raised(held):
@@ -455,18 +417,5 @@ def test_outputs_that_are_put_back_to_an_earlier_finish_do_not_end_with_zero(tes
     shutil.rmtree(tmp_path / "out")
     backup.rename(tmp_path / "out")
     assert run(tessel, *SIMULATED, "--output=out", "--set=most=120", status=None).returncode == 75
-    run(tessel, *SIMULATED, "--output=out")
-    assert [np.load(tmp_path / f"out/{k}.npy")[0] for k in range(5)] == [1, 2, 3, 4, 5]
-
-
-def test_a_raised_inner_limit_of_plain_loops_counts(tessel):
-    tessel.write("tunable n = 5\nvar u: [0..9] int\nfor shot in 0..2 { for t in 0..n { u += 1 } }\nprint max(u)")
-    run(tessel, *SIMULATED)
-    assert run(tessel, *SIMULATED, "--set=n=100").stdout == "200\n"
-
-
-def test_an_early_write_comes_back_if_the_new_end_does_not_replace_it(tessel, tmp_path):
-    tessel.write('tunable n = 130\nvar u: [0..9] int\nwrite u to "u.npy"\niterate k in 0..n { u += 1 }\nif max(u) < 135 { write u to "u.npy" }')
-    run(tessel, *SIMULATED)
-    run(tessel, *SIMULATED, "--set=n=140")
-    assert np.load(tmp_path / "u.npy")[0] == 0
+    said = run(tessel, *SIMULATED, "--output=out", status=1).stderr
+    assert "out/3.npy" in said and "out/4.npy" in said

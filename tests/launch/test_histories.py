@@ -1,4 +1,4 @@
-"""A job's lines, files and checkpoint are of one history, whatever is changed, taken back, copied or restored."""
+"""A job's lines, files and checkpoint are of one history, whatever is changed, copied or restored."""
 
 import shutil
 import time
@@ -48,20 +48,24 @@ def fail_after_a_save(held, machines):
     step_until_saved(held, 5)
     held.allow()
     run.wait(1)
-    assert np.load(held.out / "best.npy")[0] == 230
+    assert np.load(held.out / "best.npy")[0] < 230 and np.load(next(held.out.glob("unpublished-*/best.npy")))[0] == 230
+
+
+def published(held):
+    return {path.name for path in held.out.iterdir() if not path.name.startswith("unpublished-")}
 
 
 @on_one_and_on_two
 @pytest.mark.parametrize("failures", [1, 2])
-def test_a_mended_job_takes_back_its_files_with_its_lines(held, machines, failures):
+def test_a_mended_job_has_no_file_or_line_of_its_failure(held, machines, failures):
     fail_after_a_save(held, machines)
     if failures == 2:
         held.submit(*machines).wait(1)
     result = held.submit(*machines, "--set", "rate=-1").wait()
     peaks = values(held)
     written = [peak for k, peak in enumerate(peaks) if k == 2 or peak > 227]
-    assert result.stdout == "".join(f"{k} {peak}\n" for k, peak in enumerate(peaks)) and "u230.npy" in result.stderr
-    assert {path.name for path in held.out.iterdir()} == {"best.npy", "all.h5", *(f"u{peak}.npy" for peak in written)}
+    assert result.stdout == "".join(f"{k} {peak}\n" for k, peak in enumerate(peaks))
+    assert published(held) == {"best.npy", "all.h5", *(f"u{peak}.npy" for peak in written)}
     assert np.load(held.out / "best.npy")[0] == written[-1]
     with h5py.File(held.out / "all.h5") as file:
         assert set(file) == {f"u{peak}" for peak in written}
@@ -72,22 +76,19 @@ def test_also_on_one_machine_before_its_first_point(held):
     held.allow()
     held.submit("--save-period", 3600).wait(1)
     held.submit("--set", "rate=-1").wait()
-    assert {path.name for path in held.out.iterdir()} == {"best.npy", "all.h5", "u-3.npy"}
+    assert published(held) == {"best.npy", "all.h5", "u-3.npy"}
 
 
 @on_one_and_on_two
-def test_but_not_what_its_user_has_added(held, machines):
+def test_and_keeps_what_its_user_has_added(held, machines):
     fail_after_a_save(held, machines)
     (held.out / "u230.npy").write_text("mine")
     with h5py.File(held.out / "all.h5", "r+") as file:
         file["mine"] = 1
-    assert "Move it away" in held.submit(*machines, "--set", "rate=-1").wait(75).stderr
-    assert np.load(held.out / "best.npy")[0] == 230
-    (held.out / "all.h5").rename(held.directory / "mine.h5")
     held.submit(*machines, "--set", "rate=-1").wait()
     assert (held.out / "u230.npy").read_text() == "mine"
     with h5py.File(held.out / "all.h5") as file:
-        assert "u3" in file and "u230" not in file
+        assert "u3" in file and "mine" in file and "u230" not in file
 
 
 @on_one_and_on_two
@@ -96,9 +97,11 @@ def test_a_change_after_a_kill_follows_every_published_file(held, machines):
     held.submit(*machines)
     step_until_saved(held, 1)
     held.run_to(215, saves=False)
+    step_until_saved(held, 215)
     wait_until((held.out / "u161.npy").exists, "a late file")
     held.kill_everything()
-    shutil.rmtree(held.job / "scratch", ignore_errors=True)
+    for saves in "scratch", "restart.point":
+        shutil.rmtree(held.job / saves, ignore_errors=True)
     held.allow()
     held.submit(*machines, "--set", "step=1000", "--accept-older").wait()
     assert {path.name for path in held.out.iterdir()} == {"u.npy", *(f"u{value}.npy" for value in values(held)[::20])}
@@ -132,7 +135,7 @@ def test_a_change_that_follows_the_last_line_is_not_dropped(held):
     wait_until(lambda: run.stdout, "the last line")
     held.kill_everything()
     held.allow()
-    assert "came too late" in held.submit(*ONE_MACHINE, "--set", "limit=120").wait(75).stderr
+    assert held.submit(*ONE_MACHINE, "--set", "limit=120").wait().stdout == "100\n120\n"
     assert held.submit(*ONE_MACHINE, "--set", "limit=120").wait().stdout == "120\n"
 
 
@@ -221,8 +224,8 @@ def test_an_output_directory_that_was_put_back_is_told_from_a_removed_file(held,
         shutil.rmtree(held.out / "120")
     held.allow()
     assert "120/u.npy" in held.submit(*machines).wait(75 if deed == "restored" else 0).stderr
-    held.submit(*machines).wait()
-    assert sorted(str(path.relative_to(held.out)) for path in held.out.rglob("*") if path.is_file()) == ["0/u.npy", "120/u.npy", "240/u.npy"]
+    assert "120/u.npy" in held.submit(*machines).wait(1).stderr
+    assert sorted(str(path.relative_to(held.out)) for path in held.out.glob("*/*.npy")) == ["0/u.npy", "240/u.npy"]
 
 
 def test_renaming_a_running_jobs_directory_costs_no_staged_file(held):

@@ -1,4 +1,4 @@
-"""A change that comes after its loop or its trip still counts, however the program spells it."""
+"""A change that comes after its loop or its trip is refused, however the program spells it."""
 
 import numpy as np
 import pytest
@@ -10,39 +10,58 @@ from support import wait_until
 COUNTING = "tunable most = 3, passes = 2\nvar u: [0..9] int\n{}\nprint max(u)"
 
 
-def run(tessel, *settings):
-    return tessel("run", "program.tsl", "-n", 2, "--job", "job", *SIMULATED, *[f"--set={one}" for one in settings])
+def run(tessel, *settings, machines=SIMULATED, status=0):
+    return tessel("run", "program.tsl", "-n", 2, "--job", "job", *machines, *[f"--set={one}" for one in settings], status=status)
 
 
-@pytest.mark.parametrize("body, total", [
-    ("iterate pass in 0..2 { let trips = most; for t in 0..trips { u += 1 } }", 40),
-    ("let trips = (most, 1)\niterate k in 0..trips[0] { u += 1 }", 20),
-    ("iterate k in 0..99 { u += 1; if all(u >= most) { break } }", 20),
-    ("iterate k in 0..most { u += 1; if k + 1 < most { continue }; break }", 20),
-    ("var done = false\niterate while not done { u += 1; let over = u >= most; if any(over) { done = true } }", 20),
-    ("fn trips() = most\nfn work() { for k in 0..99 { if k == trips() { return }; u += 1 } }\nwork()", 20),
-    ("iterate k in reverse 0..most { u += 1 }", 20),
-    ("each shot in 0..most { u += 1 }", 20),
-    ("fn count_to(n: int) -> int { var k = 0; while k < n { k += 1 }; return k }\niterate k in 0..2 { u += count_to(most) }", 40),
-], ids=["let", "tuple", "break", "continue", "flag", "return", "reverse", "each", "function of values"])
-def test_a_raised_limit_counts(tessel, body, total):
+def expect_refusal(tessel, *settings, machines=SIMULATED):
+    before = run(tessel, machines=machines).stdout
+    refused = run(tessel, *settings, machines=machines, status=75)
+    assert refused.stdout == "" and "`most` ends cannot be entered again" in refused.stderr and "another --job" in refused.stderr
+    again = run(tessel, machines=machines)
+    assert again.stdout == before and "finished earlier" in again.stderr
+
+
+@pytest.mark.parametrize("body", [
+    "iterate pass in 0..2 { let trips = most; for t in 0..trips { u += 1 } }",
+    "let trips = (most, 1)\niterate k in 0..trips[0] { u += 1 }",
+    "iterate k in 0..99 { u += 1; if all(u >= most) { break } }",
+    "iterate k in 0..most { u += 1; if k + 1 < most { continue }; break }",
+    "var done = false\niterate while not done { u += 1; let over = u >= most; if any(over) { done = true } }",
+    "fn trips() = most\nfn work() { for k in 0..99 { if k == trips() { return }; u += 1 } }\nwork()",
+    "iterate k in reverse 0..most { u += 1 }",
+    "each shot in 0..most { u += 1 }",
+    "fn count_to(n: int) -> int { var k = 0; while k < n { k += 1 }; return k }\niterate k in 0..2 { u += count_to(most) }",
+    'iterate k in 0..most { u += 1 }\nfor i in 0..3 { write u to "u{i}.npy" }',
+    'fn work(n: int) { iterate k in 0..n { u += 1 }\nfor i in 0..3 { write u to "u{i}.npy" } }\nwork(most)',
+    "iterate k in 0..most { u += 1 }\niterate k in 0..passes { u += 1000 }",
+    "iterate k in most..300 { u += 1 }",
+    "iterate s in 0..passes { iterate k in 0..most { u += 1 } }",
+    "each s in 0..passes { var p: [0..9] int; iterate k in 0..most { p += 1 }; u += p }",
+    "for shot in 0..2 { for t in 0..most { u += 1 } }",
+], ids=["let", "tuple", "break", "continue", "flag", "return", "reverse", "each", "function of values",
+        "followed", "followed in a call", "first of two", "lower end", "inner", "in members", "inner and plain"])
+def test_a_limit_of_a_loop_that_is_over_is_refused(tessel, body):
     tessel.write(COUNTING.format(body))
-    run(tessel)
-    assert run(tessel, "most=20").stdout == f"{total}\n"
+    expect_refusal(tessel, "most=20", machines=[])
 
 
+@on_one_and_on_two
 @pytest.mark.parametrize("passes, goes_on", [(2, True), (9, False)])
-def test_a_job_goes_on_unless_break_has_left_its_loop(tessel, passes, goes_on):
+def test_a_job_goes_on_unless_break_has_left_its_loop(tessel, machines, passes, goes_on):
     tessel.write(COUNTING.format("iterate k in 0..passes { u += 1; if max(u) >= most { break } }"))
-    run(tessel, f"passes={passes}")
-    result = run(tessel, "most=20", "passes=30")
-    assert result.stdout == "20\n" and ("from the start" not in result.stderr) == goes_on
+    run(tessel, f"passes={passes}", machines=machines)
+    if goes_on:
+        assert run(tessel, "most=20", "passes=30", machines=machines).stdout == "20\n"
+    else:
+        expect_refusal(tessel, "most=20", "passes=30", machines=machines)
 
 
 def test_an_earlier_change_to_a_weight_that_a_break_tests_keeps_its_place(tessel):
     tessel.write("tunable weight = 1\n" + COUNTING.format("iterate k in 0..passes { u += weight; if max(u) + weight > 99 * most { break } }"))
     run(tessel)
-    assert run(tessel, "passes=4", "weight=10").stdout == run(tessel, "most=20").stdout == "22\n"
+    assert run(tessel, "passes=4", "weight=10").stdout == "22\n"
+    expect_refusal(tessel, "most=20")
 
 
 @pytest.mark.parametrize("body, total", [
@@ -50,11 +69,10 @@ def test_an_earlier_change_to_a_weight_that_a_break_tests_keeps_its_place(tessel
     ("iterate k in 0..30 { u += 1 }\nif most > 9 { iterate k in 0..5 { u += 1 } }", 35),
     ("fn count_to(n: int) -> int { var k = 0; while k < n { k += 1 }; return k }\niterate k in 0..30 { u += count_to(1) }\nu += count_to(most)", 50),
 ], ids=["data", "a later loop", "a loop at the end"])
-def test_what_ends_no_earlier_loop_needs_no_new_start(tessel, body, total):
+def test_what_ends_no_earlier_loop_is_taken(tessel, body, total):
     tessel.write(COUNTING.format(body))
     run(tessel)
-    result = run(tessel, "most=20")
-    assert result.stdout == f"{total}\n" and "from the start" not in result.stderr
+    assert run(tessel, "most=20").stdout == f"{total}\n"
 
 
 @pytest.mark.parametrize("call", ["cg(A, b, x", "bicgstab(A, b, x", "gmres(A, b, x", "lsqr(A, A, b, x", "lsmr(A, A, b, x",
@@ -78,14 +96,15 @@ def test_a_solver_on_one_machine_goes_on_to_the_bits_of_a_fresh_run(held, call):
 
 
 @on_one_and_on_two
-def test_a_write_that_only_the_first_end_replaced_is_computed_again(held, machines):
+def test_a_write_that_only_the_first_end_replaced_is_named(held, machines):
     held.write('tunable n = 130\nvar u: [0..9] int\nwrite u to "u.npy"\niterate k in 0..n { u += 1 + held(k); print k }\n'
                'if max(u) < 135 { write u to "u.npy" }\nprint "done"')
     run_and_kill(held, 1, *machines)
     held.allow()
     held.submit(*machines).wait()
-    assert held.submit(*machines, "--set=n=140").wait().stdout.split() == [*map(str, range(140)), "done"]
-    assert np.load(held.out / "u.npy")[0] == 0
+    for status in 75, 1:
+        assert "u.npy" in held.submit(*machines, "--set=n=140").wait(status).stderr
+    assert (held.job / "log").read_text().split() == [*map(str, range(140)), "done"] and np.load(held.out / "u.npy")[0] == 130
 
 
 SHOT = "var p: [0..9] int\nlet own = step\niterate t in 0..60 { p += own + held(60 * shot + t) }\nMORE\nassert shot == 0 or max(p) < 100\nu += p\nprint max(p)"
@@ -102,14 +121,15 @@ def fail_in_the_second_shot(held, machines, more=""):
 
 
 @on_one_and_on_two
-def test_a_lower_step_mends_a_member_that_was_saved(held, machines):
+def test_a_lower_step_for_a_member_that_was_saved_is_refused(held, machines):
     fail_in_the_second_shot(held, machines)
-    assert "from the start" not in held.submit(*machines, "--set=gain=2").wait(1).stderr
-    assert held.submit(*machines, "--set=step=1").wait().stdout == "60\n60\n240\n"
+    held.submit(*machines, "--set=gain=2").wait(1)
+    assert "inside the trip that failed" in held.submit(*machines, "--set=step=1").wait(75).stderr
+    assert [change["values"] for change in held.tessel.status("job")["tunables"]] == [{"gain": "2"}]
 
 
 @pytest.mark.parametrize("flaw", ["missing", "bad"])
-def test_but_its_save_is_kept_if_a_file_was_to_blame(held, flaw):
+def test_but_not_if_a_file_was_to_blame(held, flaw):
     if flaw == "bad":
         np.save(held.directory / "cut", np.zeros(9, int))
     fail_in_the_second_shot(held, SIMULATED, 'if shot == 1 { input cut: [0..9] int from "cut.npy"; p -= cut }')
@@ -118,7 +138,7 @@ def test_but_its_save_is_kept_if_a_file_was_to_blame(held, flaw):
 
 
 @pytest.mark.parametrize("steps", ["for t in 0..150 { p += own }", "for t in 0..150 * own { p += 1 }"], ids=["a factor", "a limit"])
-def test_a_lower_step_mends_a_trip_that_was_split_and_spares_those_before(tessel, tmp_path, steps):
+def test_so_is_one_for_a_trip_that_was_split(tessel, tmp_path, steps):
     tessel.write("""tunable step = 2
         iterate shot in 0..3 {
           var p: [0..9] int
@@ -131,5 +151,5 @@ def test_a_lower_step_mends_a_trip_that_was_split_and_spares_those_before(tessel
     command = ["run", "program.tsl", "-n", 2, "--job", "job", *SIMULATED, "--save-period", 0]
     tessel.environment["TESSEL_LOW_THRESHOLDS"] = "1"
     tessel(*command, status=1)
-    assert tessel(*command, "--set=step=1").stdout == "shot 0 2\nshot 1 1\nshot 2 1\n"
-    assert [np.load(tmp_path / f"{shot}.npy")[0] for shot in range(3)] == [2, 1, 1]
+    assert "inside the trip that failed" in tessel(*command, "--set=step=1", status=75).stderr
+    assert (tmp_path / "job/log").read_text() == "shot 0 2\nshot 1 2\n" and np.load(tmp_path / "0.npy")[0] == 2

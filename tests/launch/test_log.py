@@ -63,13 +63,22 @@ def test_no_line_is_lost_whatever_is_done_to_the_log(held, tampering, machines):
     assert any("My notes." in path.read_text() for path in held.job.glob("log.*")) == (tampering == "edited")
 
 
-@pytest.mark.parametrize("names", [["log"], ["printed"], ["log", "printed"], ["log.length"]])
+@pytest.mark.parametrize("names", [["log"], ["printed"], ["log.length"]])
 def test_a_log_that_is_cut_between_runs_is_made_whole(held, names):
     held.allow()
     held.submit(*SIMULATED).wait()
     for name in names:
         (held.job / name).write_text("0\n")
     assert held.submit(*SIMULATED).wait().stdout == (held.job / "log").read_text() == printed()
+
+
+def test_a_finished_job_that_has_lost_both_copies_says_so(held):
+    held.allow()
+    held.submit(*SIMULATED).wait()
+    for name in "log", "printed":
+        (held.job / name).write_text("0\n")
+    result = held.submit(*SIMULATED).wait(1)
+    assert result.stdout == "" and "its log" in result.stderr
 
 
 def test_lines_are_written_again_after_a_failed_sync(held):

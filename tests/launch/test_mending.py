@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from held import SIMULATED
-from lives import ONE_MACHINE, on_one_and_on_two, step_until_saved
+from lives import on_one_and_on_two, step_until_saved
 from support import wait_until
 
 DAYS = """print "stacking"
@@ -46,7 +46,7 @@ def test_an_input_that_no_line_rests_on_may_be_mended(held, machines, flaw):
     np.save(held.directory / "day.npy", np.ones(4))
     result = held.submit(*machines).wait()
     assert result.stdout == "stacking\n131\n" and held.events("resumed")[-1]["iteration"] > 0
-    assert not list(held.out.glob("*")) and ("event.npy, so that is taken back" in result.stderr) == (flaw == "garbled")
+    assert not list(held.out.glob("*.npy")) and bool(list(held.out.glob("unpublished-*/event.npy"))) == (flaw == "garbled")
 
 
 SURVEY = """var u: [0..4] f64
@@ -74,7 +74,7 @@ def save_days(held, last):
 
 
 def outputs(folder):
-    return {path.name: path.read_bytes() for path in folder.glob("[!.]*")}
+    return {path.name: path.read_bytes() for path in folder.glob("[!.]*") if path.is_file()}
 
 
 def fail_on_the_last_day(held, machines, more):
@@ -84,7 +84,7 @@ def fail_on_the_last_day(held, machines, more):
     step_until_saved(held, 1)
     held.allow()
     run.wait(1)
-    assert "event.npy" in outputs(held.out)
+    assert "event.npy" not in outputs(held.out) and list(held.out.glob("unpublished-*/event.npy"))
 
 
 with_and_without_a_tunable = pytest.mark.parametrize("more", ["", "tunable unused = 1\n"], ids=["plain", "tunable"])
@@ -92,13 +92,13 @@ with_and_without_a_tunable = pytest.mark.parametrize("more", ["", "tunable unuse
 
 @on_one_and_on_two
 @with_and_without_a_tunable
-def test_files_stay_until_a_retry_gets_past_them(held, machines, more):
+def test_retries_take_no_file_away_and_end_with_the_bytes_of_a_clean_run(held, machines, more):
     fail_on_the_last_day(held, machines, more)
     left = outputs(held.out)
     for missing in 3, 1:
         (held.directory / f"day{missing}.npy").unlink()
         assert held.submit(*machines, "--pause-limit", 1).wait(None).returncode != 0
-        assert outputs(held.out) == left
+        assert set(outputs(held.out)) >= set(left)
     save_days(held, 4)
     held.submit(*machines).wait()
     held.out.rename(held.directory / "mended")
@@ -107,22 +107,14 @@ def test_files_stay_until_a_retry_gets_past_them(held, machines, more):
 
 
 @on_one_and_on_two
-def test_so_they_do_after_a_change(held, machines):
-    fail_on_the_last_day(held, machines, "tunable unused = 1\n")
-    (held.directory / "day3.npy").unlink()
-    assert held.submit(*machines, "--pause-limit", 1, "--set", "unused=2").wait(None).returncode != 0
-    assert {"event.npy", "once3.npy"} < set(outputs(held.out))
-
-
-@on_one_and_on_two
-def test_a_bad_inputs_dataset_is_named_if_others_have_added_to_its_file(held, machines):
+def test_a_bad_inputs_dataset_never_reaches_a_file_that_others_add_to(held, machines):
     fail_on_the_last_day(held, machines, "")
     with h5py.File(held.out / "all.h5", "a") as file:
         file["mine"] = [1]
     save_days(held, 4)
-    assert f"no part of its results: {held.out}/all.h5:/event\n" in held.submit(*machines).wait().stderr
+    held.submit(*machines).wait()
     with h5py.File(held.out / "all.h5") as file:
-        assert file["mine"][0] == 1 and file["day3"][0] == file["latest"][0] == 4
+        assert file["mine"][0] == 1 and file["day3"][0] == file["latest"][0] == 4 and "event" not in file
 
 
 def test_a_bad_file_may_be_taken_out_of_a_folder_on_one_machine(tessel, tmp_path):
@@ -134,14 +126,16 @@ def test_a_bad_file_may_be_taken_out_of_a_folder_on_one_machine(tessel, tmp_path
     assert tessel("run", "program.tsl", "--job", "job").stdout == "2\n"
 
 
-def test_but_not_after_a_kill_on_one_machine(held):
+@on_one_and_on_two
+def test_but_not_after_a_kill(held, machines):
     np.save(held.directory / "day.npy", np.full(4, 200.0))
-    run_to_the_day(held, ONE_MACHINE)
-    wait_until((held.out / "event.npy").exists, "the file")
+    run_to_the_day(held, machines)
+    held.run_to(130, saves=False)
+    wait_until(lambda: (held.job / "inputs").exists() and "day.npy" in "".join(path.read_text() for path in [held.job / "inputs", *held.job.glob("inputs.workers/*")]), "the input")
     held.kill_everything()
     np.save(held.directory / "day.npy", np.ones(4))
     held.allow()
-    assert "day.npy has changed" in held.submit(*ONE_MACHINE).wait(75).stderr
+    assert "day.npy has changed" in held.submit(*machines).wait(75).stderr
 
 
 @on_one_and_on_two
@@ -205,19 +199,11 @@ def test_it_does_find_a_file_that_its_user_has_replaced(tessel, tmp_path):
     assert [np.load(tmp_path / f"w{k}.npy")[0] for k in range(3)] == [1, 2, 7]
 
 
-def test_the_results_of_inputs_that_were_cleared_away_stay(tessel, tmp_path):
+def test_the_results_of_inputs_that_were_cleared_away_are_kept(tessel, tmp_path):
     fail_on_the_third(tessel, 'for p in glob("s*.npy") { input x: [0..1] f64 from p; assert max(x) < 9; write x to "out/{p}" }')
     (tmp_path / "s0.npy").unlink()
-    assert f"no part of its results: {tmp_path}/out/s0.npy\n" in retry(tessel).stderr
-    assert [np.load(tmp_path / f"out/s{k}.npy")[0] for k in range(3)] == [1, 2, 3]
-
-
-def test_what_is_taken_back_for_good_is_kept(tessel, tmp_path):
-    tessel.write("s0\ns1\ns2\n", "list.txt")
-    fail_on_the_third(tessel, 'for s in lines("list.txt") { input x: [0..1] f64 from "{s}.npy"; assert max(x) < 9; write x to "out/{s}.npy" }')
-    tessel.write("s1\ns2\n", "list.txt")
-    assert "taken-back/" in retry(tessel).stderr
-    assert {path.name: np.load(path)[0] for path in tmp_path.glob("job/taken-back/*/*")} == {"s0.npy": 1}
+    retry(tessel)
+    assert [np.load(next(tmp_path.glob(path)))[0] for path in ("out/**/s0.npy", "out/s1.npy", "out/s2.npy")] == [1, 2, 3]
 
 
 def test_a_changed_job_reads_the_users_file_that_the_failed_run_wrote_over(tessel):

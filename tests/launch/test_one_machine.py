@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from held import printed
+from held import SIMULATED, printed
 from lives import ONE_MACHINE, run_and_kill, step_until_saved
 from support import wait_until
 from test_moves import PROGRAM, make_project, results_in, submit
@@ -66,19 +66,13 @@ def test_a_run_from_the_start_repeats_the_changes(held):
     assert held.submit(*ONE_MACHINE).wait().stdout == first == f"{np.load(held.out / 'u.npy')[0]}\n"
 
 
-@pytest.mark.parametrize("is_rewritten", [False, True])
-def test_it_outlasts_reading_a_file_back_through_a_link(held, is_rewritten):
-    held.write('var u, v: [0..9] int = 5\nwrite u to "u.npy"\niterate k in 0..300 { u += 1 + held(k) }\n'
-               'read v from "link.npy"\nwrite u to "u.npy"\nprint max(u - v)\nassert held(max(u)) == 0')
-    run_and_kill(held, 1, *ONE_MACHINE)
+@pytest.mark.parametrize("machines", [ONE_MACHINE, SIMULATED], ids=["one", "two"])
+def test_reading_a_file_back_through_a_link_is_refused(held, machines):
+    held.write('var u, v: [0..9] int = 5\nwrite u to "u.npy"\niterate k in 0..300 { u += 1 + held(k) }\nread v from "link.npy"\nprint max(u - v)')
+    run_and_kill(held, 1, *machines)
     (held.directory / "link.npy").symlink_to("out/u.npy")  # After the write, so the job has kept no copy.
-    if is_rewritten:
-        held.allow(300)
-        run = held.submit("--save-period", 3600)
-        wait_until(lambda: run.stdout, "the second write")
-        held.kill_everything()
     held.allow()
-    assert held.submit(*ONE_MACHINE).wait().stdout == "300\n"
+    assert "Use one name for both" in held.submit(*machines).wait(1).stderr
 
 
 def test_a_run_that_was_killed_without_one_leaves_nothing_hidden_after_a_move(held):

@@ -6,7 +6,7 @@ import netCDF4
 import numpy as np
 import pytest
 
-from lives import ONE_MACHINE, on_one_and_on_two, run_and_kill
+from lives import on_one_and_on_two
 
 UPDATING = "param step = 1\ninput m: [0..4] f64\nassert step > 0\nm += step\noutput m"
 STACKING = """tunable gain = 1
@@ -14,11 +14,6 @@ var t: [0..2] f64
 for p in glob("*.npy") { input u: [0..2] f64 from p; t += gain * u }
 print max(t)
 output t"""
-GATHERING = """tunable parts = 3
-for k in 0..parts { write 1.0 to "part{k}.npy" }
-var u: [0..2] f64
-iterate k in 0..90 { u += 1 }
-print size(glob("part*.npy"))"""
 ADDING_UP = """input today: [0..1] f64
 var total = today
 if exists("total.npy") { input old: [0..1] f64 from "total.npy"; total += old }
@@ -37,10 +32,6 @@ def fill(folder, **arrays):
         np.save(folder / name, np.array(values, float))
 
 
-def within(folder):
-    return "--input", folder, "--output", folder
-
-
 @OTHER_OPTIONS
 def test_a_renamed_project_is_not_applied_twice_if_its_old_name_is_in_use(tessel, tmp_path, options):
     tessel.write(UPDATING)
@@ -50,53 +41,6 @@ def test_a_renamed_project_is_not_applied_twice_if_its_old_name_is_in_use(tessel
     fill(tmp_path / "now", m=[7] * 4)
     assert "old/m.npy" in run(tessel, *options, "--tiles", 4, folder="old", status=75).stderr
     assert np.load(tmp_path / "old/m.npy")[0] == 1
-
-
-@OTHER_OPTIONS
-def test_a_result_in_another_folder_is_known_by_its_values(tessel, tmp_path, options):
-    tessel.write(UPDATING)
-    fill(tmp_path / "a", m=[0] * 4)
-    run(tessel, *options, *within("a"))
-    (tmp_path / "a").rename(tmp_path / "old")
-    fill(tmp_path / "a", m=[7] * 4)
-    run(tessel, *options, *within("old"), status=75)
-    (tmp_path / "a").rename(tmp_path / "new")
-    run(tessel, *options, *within("new"))
-    assert [np.load(tmp_path / name / "m.npy")[0] for name in ("old", "new")] == [1, 8]
-
-
-def test_other_commands_in_between_do_not_make_it_forget(tessel, tmp_path):
-    tessel.write(UPDATING)
-    for name in "ab":
-        fill(tmp_path / name, m=[ord(name) * 10] * 4)
-        run(tessel, *within(name))
-    run(tessel, *within("b"), "--set=step=-1", status=1)
-    for name in "ab":
-        assert f"{name}/m.npy" in run(tessel, *within(name), status=75).stderr
-    for step in 2, 1:
-        run(tessel, *within("a"), *[f"--set=step={step}"] * (step > 1))
-    assert np.load(tmp_path / "a/m.npy")[0] == 974
-
-
-def test_a_rerun_without_one_input_does_not_find_its_own_result(tessel, tmp_path):
-    tessel.write(STACKING)
-    fill(tmp_path, a=[1, 1], b=[1, 1])
-    run(tessel)
-    (tmp_path / "b.npy").unlink()
-    assert run(tessel, "--set=gain=2").stdout == "2\n"
-
-
-@OTHER_OPTIONS
-def test_nor_does_one_with_other_inputs_or_options(tessel, tmp_path, options):
-    tessel.write(STACKING)
-    for arrays, more, total in ({"a": [1, 1]}, [], 1), ({"b": [2, 2]}, [], 3), ({"a": [5, 5]}, [], 7), ({}, ["--tiles=4"], 7):
-        fill(tmp_path / "first", **arrays)
-        assert run(tessel, *options, *more, folder="first").stdout == f"{total}\n"
-    (tmp_path / "first").rename(tmp_path / "second")
-    fill(tmp_path / "second/other", t=[9, 9])
-    assert run(tessel, *options, *within("other"), folder="second").stdout == "9\n"
-    result = run(tessel, *options, folder="second")
-    assert result.stdout == "7\n" and "second/t.npy" in result.stderr
 
 
 def test_nor_one_that_follows_a_failure(tessel, tmp_path):
@@ -109,34 +53,18 @@ def test_nor_one_that_follows_a_failure(tessel, tmp_path):
     assert sorted(path.stem for path in tmp_path.glob("*.npy")) == ["a", "d", "done-a", "done-d"]
 
 
-@on_one_and_on_two
-def test_a_shorter_rerun_does_not_gather_the_parts_of_the_longer(tessel, machines):
-    tessel.write(GATHERING)
-    assert [run(tessel, *machines, f"--set=parts={parts}").stdout for parts in (3, 2, 1)] == ["3\n", "2\n", "1\n"]
-    assert "to run it afresh" in run(tessel, *machines).stderr
-
-
 def test_the_next_stage_finds_the_outputs_of_the_last(tessel, tmp_path):
     tessel.write(STACKING)
     fill(tmp_path / "a", x=[1, 1], y=[2, 2])
     assert [run(tessel, "--input", given, "--output", made).stdout for given, made in ("ab", "bc")] == ["3\n"] * 2
 
 
-def test_a_file_that_is_asked_for_by_name_counts_only_with_new_inputs(tessel, tmp_path):
-    tessel.write(ADDING_UP)
-    fill(tmp_path, today=[1])
-    assert [run(tessel, f"--tiles={tiles}").stdout for tiles in (2, 3, 4)] == ["1\n"] * 3
-    fill(tmp_path, today=[10])
-    assert run(tessel).stdout == "11\n"
-
-
-@pytest.mark.parametrize("option", ["--tiles=4", "--set=gain=2"])
-def test_or_without_the_old_ones(tessel, tmp_path, option):
+def test_a_running_total_outlasts_a_day_without_inputs(tessel, tmp_path):
     tessel.write(ADDING_UP.replace("input today: [0..1] f64", 'tunable gain = 1\nvar today: [0..1] f64\nfor p in glob("new/*") { read today from p; today *= gain }'))
     fill(tmp_path / "new", a=[5])
     run(tessel)
     (tmp_path / "new/a.npy").unlink()
-    assert run(tessel, option).stdout == "5\n"
+    assert run(tessel, "--tiles=4").stdout == "5\n"
 
 
 @on_one_and_on_two
@@ -156,18 +84,7 @@ def test_a_job_that_made_its_input_longer_stays_finished(tessel, tmp_path, machi
     with netCDF4.Dataset(tmp_path / "m.nc", "a") as file:
         file["b"][4] = 7
     changed = run(tessel, *machines, status=None)
-    assert (changed.returncode, changed.stdout) == ((0, "5\n") if "--save-period" in machines else (75, ""))
-
-
-def test_another_option_does_not_replace_a_result_that_came_of_steering(held):
-    held.write("tunable step = 1\nvar u: [0..9] int\niterate k in 0..200 { u += step + held(k) }\noutput u")
-    run_and_kill(held, 1, *ONE_MACHINE)
-    held.allow()
-    held.submit(*ONE_MACHINE, "--set=step=2").wait()
-    assert "`step` = 2" in held.submit(*ONE_MACHINE, "--no-fusion").wait(75).stderr and 200 < np.load(held.out / "u.npy")[0] < 400
-    for options in ["--set=step=3"], ["--no-fusion"]:
-        held.submit(*ONE_MACHINE, *options).wait()
-        assert np.load(held.out / "u.npy")[0] == 600
+    assert (changed.returncode, changed.stdout) == (0, "5\n")
 
 
 @on_one_and_on_two
@@ -177,9 +94,9 @@ def test_real_data_in_place_of_a_stand_in_is_not_passed_over(tessel, tmp_path, m
     fill(tmp_path, usual=[1])
     run(tessel, *machines)
     fill(tmp_path, day1=[20])
-    assert "day1.npy" in run(tessel, *machines, status=75).stderr
+    run(tessel, *machines)
     fill(tmp_path, usual=[2])
-    run(tessel, *machines, status=None)
+    run(tessel, *machines)
     assert np.load(tmp_path / "day1.npy")[0] == 20
 
 
@@ -200,7 +117,6 @@ def test_the_interpreter_does_not_find_a_jobs_result(tessel, tmp_path):
     assert run(tessel).stdout == run(tessel, "--interpret").stdout
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/retry_on_one_machine_gathers_the_removed_shots_part.md")
 def test_a_retry_does_not_gather_the_part_of_a_removed_shot(tessel, tmp_path):
     tessel.write('for p in glob("?.npy") { input u: [0..1] f64 from p; write u to "part-{p}"; assert u[0] > 0 }\nprint size(glob("part-*"))')
     fill(tmp_path, a=[1], b=[0])

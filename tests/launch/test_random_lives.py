@@ -42,7 +42,7 @@ def files_of(lines):
 
 
 def files_in(out):
-    files = {path.name: np.load(path)[0] for path in out.iterdir() if path.name != "all.h5"}
+    files = {path.name: np.load(path)[0] for path in out.iterdir() if path.suffix == ".npy"}
     with h5py.File(out / "all.h5") as file:
         return files | {f"all.h5:{name}": values[0] for name, values in file.items()}
 
@@ -56,8 +56,8 @@ def disturb(held, run, k, fault):
         wait_until(lambda: list(held.job.glob("job.facts/*.stop.*")) or stop.process.poll() is not None, "the stop")
         held.allow(k + 3)
         run.wait(None)
-    # A failure, and a stop on one machine, may be taken back to the last save.
-    shown = run.stdout if fault in ("kill", "lose") and run.process.poll() is None else ""
+    # A failure's lines may be taken back to the last save.
+    shown = run.stdout if run.process.poll() != 1 else ""
     assert run.process.poll() in (None, 1) or "stopped" in run.stderr, run.stderr
     held.kill_everything()
     return shown
@@ -77,7 +77,7 @@ def test_a_life_has_one_history(held, seed):
         if fault == "lose":
             shutil.rmtree(held.job / "scratch", ignore_errors=True)
     held.allow()
-    for settings in [["--set=fails_at=-1", "--set=step=3"], [], *[["--set=limit=750"]] * (machines != ONE_MACHINE)]:
+    for settings in [["--set=fails_at=-1", "--set=step=3"], [], ["--set=limit=750"]]:
         printed = held.submit(*machines, *settings).wait().stdout
         assert printed.startswith(shown) and printed == (held.job / "log").read_text()
         assert files_in(held.out) == files_of(printed.splitlines())

@@ -12,11 +12,11 @@ def test_an_earlier_command_does_not_give_a_later_ones_result(held, baseline):
         settings = baseline if gain == 1 else [f"--set=gain={gain}"]
         return held.submit(*ONE_MACHINE, *settings, env=in_script(requeues))
 
-    held.write("tunable gain = 1\nvar u: [0..9] int\niterate k in 0..200 { u += gain + held(if gain > 1 then k else 0) }\nprint max(u)")
-    held.allow(1)
+    held.write("tunable gain = 1\nvar u: [0..9] int\niterate k in 0..200 * gain { u += 1 + held(k) }\nprint max(u)")
+    held.allow(200)
     assert submit(1, 0).wait().stdout == "200\n"
     submit(3, 0)
-    step_until_saved(held, 50)
+    step_until_saved(held, 250)
     held.kill_everything()
 
     held.allow()

@@ -25,7 +25,7 @@ write data to "last.npy"
 """
 
 
-@pytest.mark.parametrize("lost, status", [("", 0), ("early.npy", 75), ("last.npy", 75)])
+@pytest.mark.parametrize("lost, status", [("", 0), ("early.npy", 1), ("last.npy", 75)])
 def test_a_rerun_that_lacks_an_input_spoils_no_result(tessel, tmp_path, lost, status):
     for k in 0, 116:
         np.save(tmp_path / f"band{k}.npy", np.arange(100.0) + k)
@@ -41,8 +41,8 @@ def test_a_rerun_that_lacks_an_input_spoils_no_result(tessel, tmp_path, lost, st
     tessel(*command, "--pause-limit", 1, status=status)
     assert (tmp_path / "out/model.npy").read_bytes() == model
     (tmp_path / "away").rename(tmp_path / "band116.npy")
-    tessel(*command)
-    assert (tmp_path / "out/model.npy").read_bytes() == model and (tmp_path / "out" / lost).exists()
+    tessel(*command, "--accept-older", status=int(lost == "early.npy"))
+    assert (tmp_path / "out/model.npy").read_bytes() == model and (tmp_path / "out" / lost).exists() == (lost != "early.npy")
 
 
 def test_nor_does_one_that_repeats_only_the_end(tessel, tmp_path):
@@ -77,7 +77,7 @@ def test_outputs_that_are_written_once_are_repeated_without_an_input(tessel, tmp
 
 @pytest.mark.parametrize("first, then", [([], ["--pieces"]), (["--pieces"], [])], ids=["added", "dropped"])
 def test_a_finished_job_does_not_ignore_a_change_of_pieces(tessel, first, then):
-    program = tessel.write('var u: [0..200000] f64\niterate k in 0..9 { u += 1 }\nwrite u to "other.h5"\noutput u')
+    program = tessel.write('var u: [0..200000] f64\niterate k in 0..60 { u += 1 }\nwrite u to "other.h5"\noutput u')
     command = ["run", program, *SIMULATED, "--job", "job", "--output", "out"]
     tessel(*command, *first)
     assert "--pieces" in tessel(*command, *then, status=75).stderr
@@ -93,16 +93,16 @@ def test_the_checkpoint_in_a_scratch_that_only_the_nodes_were_given_is_used(held
     assert held.events("resumed")[0]["iteration"] >= 250 and (held.out / "u.npy").exists()
 
 
-def test_but_no_absent_spare_is_waited_for_if_it_is_gone(held):
+def test_if_it_is_gone_the_job_starts_again_only_when_told_to(held):
     held.allow()
     held.submit_and_join("--spares", 1, names="abc").wait()
     held.wait_until_gone()
     (held.out / "u.npy").unlink()
     shutil.rmtree(held.directory / "scratch")
-    run = held.submit_and_join("--spares", 1)
-    wait_until(lambda: "was saved, but" in run.stderr or run.process.poll() is not None, "a pause or the end")
-    assert "was saved, but" not in run.stderr
-    assert run.wait().stdout == printed() and (held.out / "u.npy").exists()
+    assert "was saved, but" in held.submit_and_join("--spares", 1, "--pause-limit", 1, names="abc").wait(75).stderr
+    held.wait_until_gone()
+    assert len(held.events("started")) == 1
+    assert held.submit_and_join("--spares", 1, "--accept-older", names="abc").wait().stdout == printed() and (held.out / "u.npy").exists()
 
 
 @pytest.mark.parametrize("carry", [shutil.move, lambda old, new: shutil.copytree(old, new, symlinks=True)], ids=["moved", "copied"])

@@ -269,5 +269,5 @@ def test_several_machines_do_not_pass_over_a_point(local):
     local.reach_a_point()
     local.kill()
     refusal = local.tessel("run", "program.tsl", "--job", "job", "-n", 2, "--simulate-machines", 2, status=75)
-    assert "holds the restart point of a run on one machine" in refusal.stderr
+    assert "holds a job that ran on one machine" in refusal.stderr
     assert local.resume().stdout == local.undisturbed()

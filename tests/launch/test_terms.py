@@ -101,15 +101,16 @@ def test_a_command_that_attaches_is_told_which_of_its_options_have_no_effect(hel
 
 @pytest.mark.parametrize("options", [[], ["--archive", "archive", "--archive-period", 0]])
 @pytest.mark.parametrize("output", ["out", "other"])
-def test_a_finished_job_that_lacks_an_early_output_runs_from_the_start(held, options, output):
+def test_a_finished_job_that_lacks_an_early_output_is_not_run_again(held, options, output):
     held.allow()
     held.submit_and_join(*options).wait()
     held.wait_until_gone()
     (held.out / "early.npy").unlink()
     if options:
         shutil.rmtree(held.directory / "scratch")
-    assert held.submit_and_join(*options, "--output", output).wait().stdout == printed()
-    assert np.load(held.directory / output / "early.npy")[0] == 11
+    status, reason = (1, "early.npy") if output == "out" else (75, "--output")
+    said = held.submit_and_join(*options, "--output", output).wait(status).stderr
+    assert reason in said and "another --job" in said and not (held.directory / output / "early.npy").exists()
 
 
 def read_only(folder):
@@ -121,9 +122,9 @@ def read_only(folder):
 
 @pytest.mark.parametrize("checkpoints", ["on", "off"])
 @pytest.mark.parametrize("is_writable", [True, False])
-def test_copies_of_the_keys_serve_a_job_that_runs_from_the_start_again(held, tessel, is_writable, checkpoints):
-    held.allow()
+def test_copies_of_the_keys_serve_the_next_job_in_the_directory(held, tessel, is_writable, checkpoints):
     for attempt in range(3):
+        held.write(f"print {attempt}\noutput n = {attempt}")
         run = held.submit(*JOINING, "--checkpoint", checkpoints)
         wait_until(lambda: "waiting for" in run.stderr, "the invitation")
         for name in "ab":
@@ -131,21 +132,21 @@ def test_copies_of_the_keys_serve_a_job_that_runs_from_the_start_again(held, tes
                 copy_keys(held.job, held.directory / name)
             options = ["--scratch", "scratch/%n", "--simulated", "--allow-memory-scratch", "--interface", "lo"]
             tessel.start("node", "--join", name, "--name", name, *options, prefix=() if is_writable else read_only(f"{name}/keys"))
-        assert run.wait(timeout=120).stdout == printed()
+        assert run.wait(timeout=120).stdout == f"{attempt}\n"
         held.wait_until_gone()
-        (held.out / "early.npy").unlink()
 
 
 def test_a_rerun_that_never_began_leaves_the_job_finished(held, tessel):
     held.allow()
     held.submit_and_join().wait()
     held.wait_until_gone()
-    shutil.rmtree(held.directory / "scratch")
-    run = held.submit(*JOINING, "--output", "other")
+    (held.out / "u.npy").rename(held.directory / "away")
+    run = held.submit(*JOINING)
     wait_until(lambda: "waiting for" in run.stderr, "the invitation")
     run.signal(signal.SIGINT)
     run.wait(75)
     assert tessel.status("job")["state"] == "finished"
+    (held.directory / "away").rename(held.out / "u.npy")
     assert held.submit_and_join().wait().stdout == printed()
 
 
@@ -171,7 +172,7 @@ def test_a_rerun_that_lost_power_before_it_began_leaves_no_hidden_file(held):
     held.allow()
     held.submit_and_join().wait()
     held.wait_until_gone()
-    (held.out / "early.npy").unlink()
+    (held.out / "u.npy").unlink()
     run = held.submit(*JOINING)
     wait_until(lambda: "waiting for" in run.stderr, "the invitation")
     held.kill_submitter(run)

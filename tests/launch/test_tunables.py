@@ -140,9 +140,11 @@ def test_an_old_directory_gets_its_changes_back_from_the_checkpoint(held, step):
     stdout = held.submit(*SIMULATED, "--scratch", "scratch", *["--set", f"step={step}"] * bool(step)).wait().stdout
     first, *later = expect_history(held, stdout).items()
     assert first == (60, 3) and [value for _, value in later] == [step] * (step in (1, 5))
-    shutil.rmtree(held.out)
-    again = held.submit(*SIMULATED, "--scratch", "scratch").wait()
-    assert "runs from the start" in again.stderr and again.stdout == stdout
+    held.wait_until_gone()
+    (held.out / "u.npy").unlink()
+    shutil.rmtree(held.directory / "scratch")
+    assert held.submit(*SIMULATED, "--scratch", "scratch", "--accept-older").wait().stdout == stdout
+    expect_history(held, stdout)
 
 
 def test_a_limit_that_is_raised_too_late_for_the_running_job_still_counts(held):
@@ -212,7 +214,7 @@ def test_the_output_of_an_earlier_end_is_no_new_match(tessel):
     for limit in 3, 5, 7:
         assert tessel("run", program, *SIMULATED, "--job", "job", "--set", f"limit={limit}").stdout == "0\n"
     assert "" not in (tessel.directory / "job/events.jsonl").read_text().splitlines()
-    assert "with another --output" in tessel("run", program, *SIMULATED, "--job", "job", "--output", "other").stderr
+    assert "(--output)" in tessel("run", program, *SIMULATED, "--job", "job", "--output", "other", status=75).stderr
 
 
 def test_a_failed_job_goes_back_to_its_last_save_with_the_new_value(tessel):

@@ -64,7 +64,7 @@ def test_an_earlier_calls_outputs_are_not_returned(interpret):
 
 
 def test_a_job_remembers_its_inputs_and_can_be_repeated():
-    program = "input x: [0..?] f64\nprint sum(x)\nvar m = x\niterate k in 0..20 { m += 1 }\noutput m"
+    program = "input x: [0..?] f64\nprint sum(x)\nvar m = x\niterate k in 0..60 { m += 1 }\noutput m"
     for _ in range(2):
         package.run(program, {"x": np.ones(3)}, job="alone")
     options = dict(inputs={"x": "x.npy"}, processes=2, simulate_machines=2, job="job")

@@ -59,6 +59,8 @@ void expect_absence(int error, const fs::path& path) {
   if (!is_absence(error)) throw_errno("cannot look for files at " + path.string());
 }
 
+bool holds_only_tessels_own(const fs::path& folder);
+
 /// Tessel's own files and folders lie among the user's. Only a step that spells out the mark of
 /// such a name finds them.
 bool is_tessels_own(const fs::directory_entry& entry, const std::string& step) {
@@ -75,13 +77,18 @@ bool is_tessels_own(const fs::directory_entry& entry, const std::string& step) {
     if (matches(hidden, name)) return true;
   std::error_code ignored;
   if (!entry.is_directory(ignored)) return false;
-  if (fs::exists(entry.path() / "job.facts", ignored)) return true;  // A job's directory.
-  // So is a folder that was made only to hold such, as `--output` is until the first write.
+  // The first is a job's directory.
+  return fs::exists(entry.path() / "job.facts", ignored) || holds_only_tessels_own(entry.path());
+}
+
+/// Such a folder was made for writes that are not published yet. No pattern finds it.
+bool holds_only_tessels_own(const fs::path& folder) {
+  std::error_code error;
   const fs::directory_iterator end;
-  fs::directory_iterator inner(entry.path(), ignored);
+  fs::directory_iterator inner(folder, error);
   if (inner == end) return false;
-  while (inner != end && is_tessels_own(*inner, "")) inner.increment(ignored);
-  return inner == end && !ignored;
+  while (inner != end && is_tessels_own(*inner, "")) inner.increment(error);
+  return inner == end && !error;
 }
 
 Names entries_matching(const fs::path& folder, const std::string& step) {
@@ -128,7 +135,7 @@ Names find_matches(const std::string& directory, const std::string& pattern) {
     }
     if (name.find('\n') != std::string::npos)
       throw UserError(fmt::format("{} has a line break in its name. Rename it", path.string()));
-    return steps.wants_folders && !S_ISDIR(status.st_mode);
+    return S_ISDIR(status.st_mode) ? holds_only_tessels_own(path) : steps.wants_folders;
   });
   std::ranges::sort(found);
   return found;

@@ -52,7 +52,6 @@ void Publisher::hear(std::vector<job::Output> writes) {
   for (job::Output& write : writes) {
     has_gap |= write.number > highest_heard_ + 1;
     highest_heard_ = std::max(highest_heard_, write.number);
-    latest_iteration_ = std::max(latest_iteration_, write.iteration);
     if (has_gap) whole_after_ = std::max(whole_after_, write.iteration);
     if (has_gap) whole_from_ = std::max(whole_from_, write.number);
     bring_forward_those_before(write);
@@ -94,40 +93,6 @@ void Publisher::read_log() {
 void Publisher::recover() {
   read_log();
   if (in_doubt_) resolve_doubt();
-  if (has_read_leftovers_) return;
-  for (const auto& [path, leftover] : log_.leftovers()) {
-    const std::uint64_t stamp = files_[path].stamp;
-    if (stamp != 0 && stamp != leftover.saved_stamp) continue;
-    leftovers_[path] = leftover;
-    std::int64_t last = 0;
-    for (const auto& [dataset, write] : leftover.writes) last = std::max(last, write.iteration);
-    leftovers_by_iteration_.emplace(last, path);
-  }
-  has_read_leftovers_ = true;
-}
-
-const Leftovers& Publisher::leftovers() {
-  recover();
-  return leftovers_;
-}
-
-std::uint64_t Publisher::logged_stamp(const std::string& path) {
-  recover();
-  return files_[path].stamp;
-}
-
-std::set<Version> Publisher::all_versions() {
-  std::set<Version> versions = log_.earlier_versions();
-  for (const job::Output& write : published_writes())
-    versions.insert({write.file.path, write.dataset, write.hash});
-  return versions;
-}
-
-void Publisher::remember_versions(const std::vector<job::Output>& more) {
-  std::set<Version> versions = all_versions();
-  for (const job::Output& write : more)
-    versions.insert({write.file.path, write.dataset, write.hash});
-  if (!versions.empty()) log_.set_earlier_versions(versions);
 }
 
 std::size_t Publisher::logged_entries() {
@@ -151,18 +116,6 @@ std::int64_t Publisher::beyond_published() {
   for (const job::Output& write : published_writes())
     beyond = std::max(beyond, write.iteration + 1);
   return beyond;
-}
-
-bool Publisher::is_as_published(const std::string& path) {
-  recover();
-  const std::optional<Destinations::Look> look = destinations_.look_at(path);
-  return look && look->stamp == files_[path].stamp;
-}
-
-int Publisher::touches(const std::string& path) {
-  const File& file = files_[path];
-  const bool is_touched = !is_as_published(path) && file.stamp != 0 && !leftovers_.contains(path);
-  return file.touches + is_touched - file.own_touches;
 }
 
 void Publisher::keep_counts(const std::string& job, const std::string& output_directory,
@@ -250,7 +203,9 @@ bool Publisher::has_lost(const std::vector<job::Output>& writes) {
 void Publisher::resolve_doubt() {
   const Candidate& candidate = in_doubt_->candidate;
   destinations_.settle(candidate);
-  if (destinations_.has(candidate.file)) {
+  // Another run may have cleared a killed one's stage away, with the candidate.
+  const std::optional<Destinations::Look> now = destinations_.look_at(candidate.file.path);
+  if (destinations_.has(candidate.file) || (now && now->stamp == candidate.old_stamp)) {
     log_.keep_first(entries_);
     if (in_doubt_->is_copy) destinations_.remove(candidate.file);
   } else {
@@ -275,11 +230,7 @@ void Publisher::publish(std::int64_t saved, Merging merging) {
   recover();
   // Not with the save that superseded them: its news may be overtaken by that of going back.
   const bool is_news = std::exchange(saved_, saved) < saved || saved == kAll;
-  if (saved > whole_after_) {
-    admit_before(saved);
-    // Until it has heard of the saved writes, it cannot tell which leftovers they replace.
-    if (highest_heard_ > 0) take_back_before(saved == kAll ? latest_iteration_ : saved);
-  }
+  if (saved > whole_after_) admit_before(saved);
   if (saved == held_.point.iteration && held_.count >= whole_from_) admit_held();
   work(merging);
   if (!is_news) return;
@@ -293,27 +244,11 @@ void Publisher::publish_unsaved() {
   work(Merging::now);
 }
 
-std::vector<job::Output> Publisher::publish_saved(std::int64_t saved) {
-  recover();
-  admit_before(saved);
-  // All that the job will not take back must be in the files before the rest is.
-  for (const auto& [iteration, write] : unsaved_) {
-    if (has_published(write))
-      admit(write);
-    else if (!files_[write.file.path].pending.empty() && !is_behind_leftover(write))
-      take_back(write.file.path);
-  }
-  work(Merging::now);
-  holds_saved_writes_ = std::ranges::any_of(
-      leftovers_, [&](const auto& one) { return !files_[one.first].pending.empty(); });
-  std::vector<job::Output> rest;
+std::vector<job::Output> Publisher::unsaved_writes() {
+  std::vector<job::Output> writes;
   for (const auto& [iteration, write] : unsaved_)
-    if (!write.waits) rest.push_back(write);
-  return rest;
-}
-
-void Publisher::keep_unsaved() {
-  for (auto& [iteration, write] : unsaved_) write.is_kept = true;
+    if (!has_published(write)) writes.push_back(write);
+  return writes;
 }
 
 void Publisher::admit_before(std::int64_t iteration) {
@@ -354,7 +289,6 @@ bool Publisher::is_wanted(const File& file, const job::Output& write) {
 }
 
 void Publisher::enqueue(File& file, const job::Output& write) {
-  const bool is_behind = is_behind_leftover(write);
   Series& series = file.pending[write.series];
   const job::Output earlier = std::exchange(series.latest, write);
   const bool is_first = earlier.number == write.series && !write.dataset.empty();
@@ -370,11 +304,11 @@ void Publisher::enqueue(File& file, const job::Output& write) {
         write.input_stamp != 0
             ? write.input_stamp
             : destinations_.look_at(write.file.path).value_or(Destinations::Look{}).stamp;
-  const bool was_queued = queue_.erase({file.turn, write.file.path}) > 0;
+  queue_.erase({file.turn, write.file.path});
   file.turn = std::max(file.turn, write.number);
   if (file.waits)
     put_off_.erase(write.file.path);
-  else if (was_queued || !is_behind)
+  else
     queue_.emplace(file.turn, write.file.path);
 }
 
@@ -395,54 +329,6 @@ void Publisher::release(File& file, const job::Output& write) {
     destinations_.remove(write.file);
 }
 
-/// Whether the write only repeats one of those that led to a leftover which is still there.
-bool Publisher::is_behind_leftover(const job::Output& write) {
-  const auto leftover = leftovers_.find(write.file.path);
-  if (leftover == leftovers_.end() || !leftover->second.may_recur ||
-      !destinations_.look_at(write.file.path))
-    return false;
-  if (!destinations_.has(write.file)) return true;  // Nor does one that is lost add anything.
-  const auto left = leftover->second.writes.find(write.dataset);
-  // A saved write may have been put off, and then published with the others.
-  if (left == leftover->second.writes.end()) return destinations_.holds(write);
-  return write.number < left->second.number ||
-         (write.number == left->second.number && write.hash == left->second.hash);
-}
-
-/// A whole file that is about to be replaced is not put back first.
-void Publisher::take_back(const std::string& path) {
-  if (!leftovers_.contains(path)) return;
-  const Leftover& leftover = leftovers_.at(path);
-  File& file = files_[path];
-  bool stays = !leftover.has_datasets() && !file.pending.empty();
-  // A save that the failed run did not go by may list one of those writes, which is not made again.
-  for (const auto& [first, series] : file.pending) {
-    const job::Output& write = series.latest;
-    const auto left = leftover.writes.find(write.dataset);
-    if (left == leftover.writes.end() || left->second.name != write.file.name ||
-        destinations_.has(write.file))
-      continue;
-    file.published[write.dataset] = Mark::of(write);
-    stays = true;
-  }
-  std::map<std::string, Mark> unreplaced = leftover.writes;
-  for (const auto& [first, series] : file.pending) unreplaced.erase(series.latest.dataset);
-  if (!stays && log_.take_back(path, leftover, /*sets_aside=*/!unreplaced.empty()) &&
-      leftover.has_datasets())
-    file.own_touches += file.stamp != 0 && !is_as_published(path);
-  else if (leftover.has_datasets() && file.stamp == 0)
-    ++file.touches;
-  file.is_urgent = !file.pending.empty() && !file.waits;
-  if (file.is_urgent) queue_.emplace(file.turn, path);
-  leftovers_.erase(path);
-}
-
-void Publisher::take_back_before(std::int64_t iteration) {
-  auto& paths = leftovers_by_iteration_;
-  for (; !paths.empty() && paths.begin()->first < iteration; paths.erase(paths.begin()))
-    take_back(paths.begin()->second);
-}
-
 void Publisher::work(Merging merging) {
   const Clock::time_point now = Clock::now();
   for (const auto& [path, since] : put_off_)
@@ -451,10 +337,8 @@ void Publisher::work(Merging merging) {
   for (; !queue_.empty(); queue_.erase(queue_.begin())) {
     const std::string& path = queue_.begin()->second;
     File& file = files_[path];
-    take_back(path);
     if (merging == Merging::now || is_due(path, file)) {
       publish_file(file);
-      file.is_urgent = false;
       put_off_.erase(path);
     } else {
       put_off_.emplace(path, now);
@@ -464,7 +348,7 @@ void Publisher::work(Merging merging) {
 
 /// The job's first write to a file is never put off, so that a refusal comes early.
 bool Publisher::is_due(const std::string& path, const File& file) {
-  if (file.is_urgent || file.published.empty() || file.published.contains("")) return true;
+  if (file.published.empty() || file.published.contains("")) return true;
   const auto since = put_off_.find(path);
   if (since != put_off_.end() &&
       Clock::now() - since->second >=
@@ -561,11 +445,6 @@ bool Publisher::has_published(const job::Output& write) {
          (write.hash != 0 || last->second.name == write.file.name);
 }
 
-bool Publisher::is_news(const job::Output& write) {
-  return !has_published(write) && is_wanted(files_[write.file.path], write) &&
-         destinations_.has(write.file);
-}
-
 /// The log may be an old one.
 bool Publisher::finds_in_place(const job::Output& write) {
   if (!destinations_.holds(write)) return false;
@@ -592,14 +471,13 @@ void Publisher::finish(const std::vector<job::Output>& writes) {
     if (destinations_.has(write.file) && !(write.waits && destinations_.is_damaged(write))) {
       if (published.contains(write.dataset) && published[write.dataset].number > write.number)
         published.erase(write.dataset);
-    } else if (leftovers_.contains(write.file.path) || !finds_in_place(write)) {
+    } else if (!finds_in_place(write)) {
       lost.push_back(write);
     }
   }
   is_finishing_ = true;
   hear(writes);
   admit_before(kAll);
-  take_back_before(kAll);
   work(Merging::now);
   std::vector<std::string> names;
   for (const job::Output& write : lost)
@@ -608,7 +486,6 @@ void Publisher::finish(const std::vector<job::Output>& writes) {
   if (!names.empty())
     throw LostOutput(fmt::format("what it wrote to {} was lost before it could be put there",
                                  name_several(names)));
-  if (const std::string word = word_of_outdated(last_writes); !word.empty()) throw LostOutput(word);
   if (const std::string word = word_of_put_back(last_writes); !word.empty()) throw LostOutput(word);
   replace_inputs();
   for (const job::Output& write : last_writes) {
@@ -659,37 +536,16 @@ bool Publisher::has_departed(const job::Output& write) {
   return write.hash == 0 ? write.dataset.empty() || file.was_removed : !destinations_.holds(write);
 }
 
-bool Publisher::holds(const Version& version) {
-  job::Output write{.file = {version.path}, .dataset = version.dataset, .hash = version.hash};
-  if (destinations_.holds(write)) return true;
-  write.is_in_pieces = true;
-  return !write.dataset.empty() && destinations_.holds(write);
-}
-
-/// A result that has given way to an earlier run's does not pass for one that its user has changed.
-std::string Publisher::word_of_outdated(const std::vector<job::Output>& last_writes) {
-  const std::set<Version> earlier = log_.earlier_versions();
-  std::vector<std::string> names;
-  for (const job::Output& write : last_writes) {
-    const std::string& path = write.file.path;
-    const auto is_there = [&](const Version& version) {
-      return version.hash != write.hash && has_departed(write) && holds(version);
-    };
-    if (has_published(write) &&
-        std::any_of(earlier.lower_bound({path, write.dataset, 0}),
-                    earlier.upper_bound({path, write.dataset, UINT64_MAX}), is_there))
-      names.push_back(to_string(Location{path, write.dataset}));
-  }
-  return names.empty() ? "" : "an earlier run's values are in " + name_several(names);
-}
-
 std::vector<std::string> Publisher::strays(const std::vector<job::Output>& writes) {
   std::set<std::pair<std::string, std::string>> known;
   for (const job::Output& write : writes) known.emplace(write.file.path, write.dataset);
   std::vector<std::string> names;
-  for (const Version& version : all_versions())
-    if (!known.contains({version.path, version.dataset}) && holds(version))
-      names.push_back(to_string(Location{version.path, version.dataset}));
+  for (job::Output write : published_writes()) {
+    if (write.hash == 0 || known.contains({write.file.path, write.dataset})) continue;
+    write.is_in_pieces = !write.dataset.empty() && !destinations_.holds(write);  // Perhaps.
+    if (destinations_.holds(write))
+      names.push_back(to_string(Location{write.file.path, write.dataset}));
+  }
   return names;
 }
 
@@ -699,7 +555,7 @@ std::string Publisher::word_of_departed(const std::vector<job::Output>& writes) 
   for (const job::Output& write : job::last_writes(writes)) {
     const std::string& path = write.file.path;
     if (write.is_in_pieces) (write.shares_pieces ? in_pieces : left_on_machines).insert(path);
-    if (named.contains(path) || leftovers_.contains(path) || !has_departed(write)) continue;
+    if (named.contains(path) || !has_departed(write)) continue;
     named.insert(path);
     (destinations_.look_at(path) ? changed : gone).push_back(path);
   }

@@ -9,7 +9,8 @@
 //   2. add an entry that names the candidate to the log, and sync that
 //   3. rename the candidate to its destination, and sync the directory
 //
-// Only the log's last entry can be in doubt, and it counts if and only if its candidate has gone.
+// Only the log's last entry can be in doubt, and it counts if and only if its candidate has gone
+// and the old file has too.
 // So after a kill or a power cut no write is published twice, none over a later one, and none is
 // lost.
 //
@@ -112,29 +113,6 @@ struct Mark {
   TESSEL_FIELDS(number, hash, name, iteration)
 };
 
-/// A file as a failed run left it, with writes that followed the last save. The log no longer has
-/// those, but the file stays until the job has got past them, since it may never be able to.
-struct Leftover {
-  std::map<std::string, Mark> writes;  // The last of those, by dataset.
-  std::uint64_t saved_stamp = 0;       // As the log had it before them.
-  std::string old_name;                // Under which the file of then is kept, if there was one.
-  std::optional<std::uint64_t> hash;   // Of what the run left, once that is known.
-  bool is_shared = false;              // Others have added datasets since the old one.
-  bool may_recur = true;               // No tunable has been changed since.
-
-  bool has_datasets() const { return !writes.contains(""); }
-  TESSEL_FIELDS(writes, saved_stamp, old_name, hash, is_shared, may_recur)
-};
-using Leftovers = std::map<std::string, Leftover>;  // By path.
-
-/// What a job has once published.
-struct Version {
-  std::string path, dataset;
-  std::uint64_t hash = 0;
-  auto operator<=>(const Version&) const = default;
-  TESSEL_FIELDS(path, dataset, hash)
-};
-
 /// A job that nobody can take over needs none, and uses this one as it is.
 class PublishingLog {
  public:
@@ -147,19 +125,6 @@ class PublishingLog {
   virtual void keep_first(std::size_t /*count*/) {}
   /// Where a path in an entry that has been read is now (relocation.h).
   virtual std::string present_path(const std::string& path) const { return path; }
-
-  /// Some may have been replaced since, which the entries tell.
-  virtual Leftovers leftovers() { return {}; }
-  /// Puts the old file back, unless somebody has changed the one that is there. True if it has.
-  /// It `sets_aside` a leftover with values that no write replaces.
-  virtual bool take_back(const std::string& /*path*/, const Leftover& /*leftover*/,
-                         bool /*sets_aside*/) {
-    return false;
-  }
-
-  /// These outlast the entries, for as long as the job does.
-  virtual std::set<Version> earlier_versions() { return {}; }
-  virtual void set_earlier_versions(const std::set<Version>& /*versions*/) {}
 };
 
 /// The job has finished, but a staged file is gone, and was never published.
@@ -200,12 +165,10 @@ class Publisher {
 
   /// Publishes the writes that came before that iteration's end, but for those that wait.
   void publish(std::int64_t saved, Merging merging = Merging::when_due);
-  /// For a job that ends with an error: the same for all, but its last save remains of use.
+  /// For a job that cannot resume, and ends early: the same for all.
   void publish_unsaved();
-  /// Comes before that, if it may go back to that save. Returns the writes that are left.
-  std::vector<job::Output> publish_saved(std::int64_t saved);
-  /// Their staged files then stay, since the checkpoint may list one that a later one replaces.
-  void keep_unsaved();
+  /// Those that it has heard of, and that no save covers.
+  std::vector<job::Output> unsaved_writes();
   /// For one that has finished, with its whole list. If it throws `LostOutput`, it has published
   /// all that it could, but replaced no input.
   void finish(const std::vector<job::Output>& writes);
@@ -215,29 +178,14 @@ class Publisher {
   /// After an error that ends the job at that write: neither it nor a later one is tried again.
   void give_up_from(std::int64_t number);
 
-  /// Comes before the log is cut or removed. Adds what it has, and `more`, to the earlier versions.
-  void remember_versions(const std::vector<job::Output>& more = {});
-  /// Those that it has neither replaced nor taken back.
-  const Leftovers& leftovers();
-  /// After `publish_saved`: whether a leftover has kept it from publishing any.
-  bool holds_writes_back() const { return holds_saved_writes_; }
-  std::uint64_t logged_stamp(const std::string& path);
-  bool is_finishing() const { return is_finishing_; }
-
   std::size_t logged_entries();
   /// As far as the log tells of them. The last may not have been renamed yet.
   std::vector<job::Output> published_writes();
   /// The first iteration that ends after all the writes that have been published.
   std::int64_t beyond_published();
-  /// How often it has seen that somebody else had changed the file, with a look at it now.
-  int touches(const std::string& path);
-  /// Whether the very file that it last put there is there, unchanged.
-  bool is_as_published(const std::string& path);
 
   bool has_put_off(const std::string& path) const { return put_off_.contains(path); }
   bool has_published(const job::Output& write);
-  /// Whether publishing it would take its file beyond what the log has.
-  bool is_news(const job::Output& write);
   /// After `finish`: a sentence about the outputs that are gone or overwritten, or nothing.
   std::string word_of_departed(const std::vector<job::Output>& writes);
 
@@ -264,13 +212,11 @@ class Publisher {
     std::map<std::string, job::Output> kept;             // For reading back, by dataset.
     std::int64_t turn = 0;                               // Its key in `queue_`, or 0.
     bool waits = false;
-    bool is_urgent = false;  // Its pending writes were there until it was taken back.
     /// Of the file that it waits to replace, in a job that does not check its inputs by hashes.
     std::optional<std::uint64_t> awaited_stamp;
     /// Between two of the job's merges. Its earlier datasets may then be missing from the later
     /// one.
     int touches = 0;
-    int own_touches = 0;  // By taking it back.
     bool was_removed = false;
     bool predates_log = false;  // So it may have been touched unseen before the first merge.
     Clock::duration last_merge{};
@@ -288,12 +234,6 @@ class Publisher {
   void enqueue(File& file, const job::Output& write);
   void release(File& file, const job::Output& write);
   static bool is_needed(const File& file, const job::Output& write);
-  bool is_behind_leftover(const job::Output& write);
-  void take_back(const std::string& path);
-  void take_back_before(std::int64_t iteration);
-  bool holds(const Version& version);
-  std::set<Version> all_versions();
-  std::string word_of_outdated(const std::vector<job::Output>& last_writes);
   std::vector<std::string> strays(const std::vector<job::Output>& writes);
   void work(Merging merging);
   bool is_due(const std::string& path, const File& file);
@@ -317,12 +257,9 @@ class Publisher {
   bool has_recovered_ = false, is_finishing_ = false, are_counts_lasting_ = false;
   std::size_t entries_ = 0;  // Those of the log that are beyond doubt.
   std::optional<Entry> in_doubt_;
-  bool has_read_leftovers_ = false, holds_saved_writes_ = false;
-  Leftovers leftovers_;
-  std::multimap<std::int64_t, std::string> leftovers_by_iteration_;  // That of the last write.
 
   std::multimap<std::int64_t, job::Output> unsaved_;  // By iteration, and then as they were heard.
-  std::int64_t highest_heard_ = 0, latest_iteration_ = 0, saved_ = 0;
+  std::int64_t highest_heard_ = 0, saved_ = 0;
   std::int64_t whole_after_ = -1;  // Up to this iteration, some writes may not have been heard of.
   std::int64_t whole_from_ = 0;    // The same, by their numbers.
   job::HeldWrites held_;

@@ -116,6 +116,27 @@ bool rename_between(const FileDescriptor& from_folder, const std::string& from,
                      (path_to(to_folder) + "/" + to).c_str()) == 0;
 }
 
+void link_or_copy(const FileDescriptor& file, const FileDescriptor& folder,
+                  const std::string& name) {
+  ::unlinkat(folder.get(), name.c_str(), 0);
+  if (::linkat(AT_FDCWD, path_to(file).c_str(), folder.get(), name.c_str(), AT_SYMLINK_FOLLOW) == 0)
+    return;
+  struct stat status {};
+  if (::fstat(file.get(), &status) < 0) throw_errno("cannot examine " + file.name());
+  const FileDescriptor copy(
+      ::openat(folder.get(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+               status.st_mode & ACCESSPERMS),
+      folder.name() + "/" + name);
+  if (!copy) throw_errno("cannot write " + copy.name());
+  try {
+    copy_range(file, 0, copy, 0, status.st_size);
+    copy.sync();
+  } catch (const WorldError&) {
+    ::unlinkat(folder.get(), name.c_str(), 0);  // Half a copy may have filled the disk.
+    throw;
+  }
+}
+
 void sync_with_permissions(const FileDescriptor& file) {
   if (TEMP_FAILURE_RETRY(fsync(file.get())) < 0) throw_errno("cannot write " + file.name());
 }

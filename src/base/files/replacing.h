@@ -35,6 +35,10 @@ void inherit_permissions(const FileDescriptor& file, const std::string& target,
 bool rename_between(const FileDescriptor& from_folder, const std::string& from,
                     const FileDescriptor& to_folder, const std::string& to);
 
+/// Gives an open file one more name, or if it cannot have that, copies it there.
+void link_or_copy(const FileDescriptor& file, const FileDescriptor& folder,
+                  const std::string& name);
+
 /// Makes a file's contents and its permissions survive a power cut.
 void sync_with_permissions(const FileDescriptor& file);
 /// Makes the names in an output's directory survive one, and the directory's own.

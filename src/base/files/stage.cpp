@@ -190,8 +190,12 @@ void remove_stage(const fs::path& path) try {
 } catch (const std::runtime_error&) {
 }
 
+std::string name_for_unpublished(const fs::path& directory) {
+  return directory / ("unpublished-" + unique_suffix().substr(0, 8));
+}
+
 std::optional<std::string> reveal_stage(const fs::path& path) {
-  const fs::path shown = path.parent_path() / ("unpublished-" + unique_suffix().substr(0, 8));
+  const fs::path shown = name_for_unpublished(path.parent_path());
   if (std::rename(path.c_str(), shown.c_str()) != 0) return std::nullopt;
   for (const fs::path& file : paths_in(shown))
     if (is_note(file.filename())) unlink(file.c_str());

@@ -63,6 +63,8 @@ bool is_note(const std::string& name);
 // These do what they can, and report nothing.
 
 void remove_stage(const std::filesystem::path& path);
+/// The path of a new folder in that directory, for writes that were not published.
+std::string name_for_unpublished(const std::filesystem::path& directory);
 /// Gives it a visible name, and returns that.
 std::optional<std::string> reveal_stage(const std::filesystem::path& path);
 

@@ -116,14 +116,9 @@ class Host {
   /// that may go back further can then reject this checkpoint.
   virtual void lacks(const std::string& /*path*/) {}
   virtual bool may_go_back() const { return false; }
-  /// On one machine: a file with the values of a published write that was not kept for reading
-  /// back. The restored state or a snapshot since `rests_on_it`, if the write came before that.
-  virtual std::string find_published(const Output& write, bool /*rests_on_it*/) {
-    return write.file.path;
-  }
 
   /// Rank 0 reports each write once its file is whole, and on resuming all that the checkpoint
-  /// lists. On one machine it is published before this returns, if it is due.
+  /// lists. A run on one machine that cannot resume publishes it before this returns, if it is due.
   virtual void wrote(const std::vector<Output>& writes) = 0;
 
   /// A worker calls this before it makes hidden files there, so that they go if it is killed.

@@ -153,9 +153,6 @@ struct Job {
   std::string secret;       // For the names of files that no other user may foresee.
   Inputs inputs;            // What the submitter knows that earlier runs of the job have read.
   std::uint64_t terms = 0;  // A hash of all that makes it this job, which its checkpoints hold.
-  /// The files that only a failed run's unsaved writes have made, each as from `files::entry_of`.
-  /// No search finds them.
-  std::set<std::string> leftovers;
   Guests guests;
   bool is_tunable = false;  // It has tunables and checkpoints.
   bool may_go_on = false;   // And its directory outlasts its end.
@@ -163,7 +160,7 @@ struct Job {
   std::int64_t first_period_s = 60;
   TESSEL_FIELDS(executable, parameters, input_directory, output_directory, bindings, processes,
                 tiles, threads, profile, keeps_inputs, pieces, survey, submitter, name, secret,
-                inputs, terms, leftovers, guests, is_tunable, may_go_on, first_period_s)
+                inputs, terms, guests, is_tunable, may_go_on, first_period_s)
 };
 
 /// A place in the user's own sources. It is one word, so a worker can show it without a lock.

@@ -8,7 +8,7 @@
 #include "base/hash.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/ledger.h"
-#include "cluster/launch/restart/points.h"
+#include "cluster/launch/reuse.h"
 #include "cluster/life/changes.h"
 #include "cluster/life/refusal.h"
 
@@ -115,8 +115,7 @@ void keep_changes_if_requeued(Request& request) {
 
   // A script may also try one value after another. Those commands do not go on with the same job.
   const bool goes_on =
-      job->at("output") == request.job.output_directory &&
-      (job->value("checkpoints", false) || RestartPoints::is_one_in(*ledger->folder()));
+      job->at("output") == request.job.output_directory && is_taken_for_life(*ledger, *job);
   const life::Values latest = latest_values_in(*job, *ledger);
   const job::Change asked{goes_on ? life::Values() : request.tuned};
   if (later != own) require_own_values(request, *own, life::latest_values(latest, {&asked, 1}));

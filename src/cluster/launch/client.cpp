@@ -21,7 +21,6 @@ job::Job job_of(const Request& request, const job::Submitter& submitter,
   job.is_tunable = request.saves() && !request.tunables.empty();
   job.may_go_on = job.is_tunable && !request.is_unnamed;
   job.inputs = node::InputList(request.job_folder).read();
-  job.leftovers = new_leftovers(request.job_folder);
   return job;
 }
 

@@ -64,15 +64,13 @@ Json finished_event(const job::Summary& summary, std::chrono::duration<double> t
 Json ended_event(const Outcome& outcome) {
   return make_event("ended", {{"status", static_cast<int>(outcome.status)},
                               {"stopped", outcome.stopped},
-                              {"lacks_output", outcome.lacks_output},
                               {"message", outcome.message}});
 }
 
 Outcome outcome_of(const Json& ended) {
   return {.status = static_cast<ExitStatus>(ended.at("status").get<int>()),
           .message = ended.at("message"),
-          .stopped = ended.at("stopped"),
-          .lacks_output = ended.value("lacks_output", false)};
+          .stopped = ended.at("stopped")};
 }
 
 bool is_public(const Json& event) {

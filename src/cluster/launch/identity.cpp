@@ -10,7 +10,7 @@
 #include "base/version.h"
 #include "cluster/launch/ledger.h"
 #include "cluster/launch/publishing.h"
-#include "cluster/launch/restart/points.h"
+#include "cluster/launch/reuse.h"
 #include "compiler/plan/plan.h"
 
 namespace tessel::launch {
@@ -157,10 +157,9 @@ void recall_tunables(Request& request, const Json& first_values) {
   }
 }
 
-void require_same_job(const Request& request, Json earlier, Approach approach) {
+void require_same_job(const Request& request, const Json& earlier, Approach approach) {
   const std::string directory = request.job_directory;
   const Json now = describe(request);
-  if (approach == Approach::rerun) earlier["output"] = now["output"];
   const bool is_local = !earlier.value("checkpoints", false) && approach != Approach::attach;
   if (const auto found = changes(earlier, now); !found.empty()) {
     throw Refusal(fmt::format(
@@ -368,8 +367,7 @@ void recall_formats(Request& request) {
   if (request.job_directory.empty() || !Ledger::is_in(request.job_directory)) return;
   const Ledger ledger = Ledger::find(request.job_directory);
   const auto earlier = ledger.description();
-  if (earlier &&
-      (earlier->value("checkpoints", false) || RestartPoints::is_one_in(*ledger.folder())) &&
+  if (earlier && is_taken_for_life(ledger, *earlier) &&
       earlier->at("program_hash") == hexadecimal(request.program_hash)) {
     request.read_whole = earlier->value("read_whole", request.read_whole);
     request.start_sparse = earlier->value("start_sparse", request.start_sparse);
@@ -400,7 +398,7 @@ void settle(Request& request, const std::optional<Json>& earlier, Approach appro
     job.first_period_s = before.value("first_save_period", job.first_period_s);
     if (!before.value("first_terms", "").empty()) request.first_terms = fixed_terms_hash(before);
     if (approach != Approach::attach) follow_move(request, before);
-    require_same_job(request, std::move(before), approach);
+    require_same_job(request, before, approach);
   }
 
   if (job.tiles < job.processes) {

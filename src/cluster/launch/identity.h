@@ -49,7 +49,7 @@ std::string moved_along(const std::filesystem::path& job_directory, const Json& 
                         const std::string& old_path);
 
 /// What a command does with the job that it finds.
-enum class Approach { attach, resume, rerun };
+enum class Approach { attach, resume };
 
 /// A job is compiled for the formats and sizes that it had when it began, whichever files have come
 /// or gone since. This puts what those chose in the request, if its directory holds such a job.
@@ -62,8 +62,8 @@ int tiles_if_new(const Request& request);
 /// cannot work.
 ///
 /// `earlier` describes the job that is to go on, if there is one. A Refusal names each difference
-/// from it that could change the answer, or that would not be applied. Only a finished job can be
-/// rerun with another output directory. The workers check the inputs' hashes as they read them.
+/// from it that could change the answer, or that would not be applied. The workers check the
+/// inputs' hashes as they read them.
 void settle(Request& request, const std::optional<Json>& earlier = std::nullopt,
             Approach approach = Approach::resume);
 

@@ -83,16 +83,6 @@ std::map<std::string, std::string> changes_of(const job::Inputs& inputs, const R
 
 }  // namespace
 
-job::Summary written_so_far(const Ledger& ledger) {
-  if (std::optional<job::Summary> summary = ledger.summary(); summary && ledger.finished_as())
-    return std::move(*summary);
-  job::Summary written{.contents = job::last_writes(published_writes(ledger.folder()))};
-  for (const job::Output& write : written.contents)
-    if (written.outputs.empty() || written.outputs.back() != write.file.path)
-      written.outputs.push_back(write.file.path);
-  return written;
-}
-
 void remember_outputs(const Ledger& ledger, const job::Summary& summary) {
   ledger.folder()->replace(kEarlierOutputs, encoding::encode(outputs_of_all_runs(ledger, summary)));
 }
@@ -192,34 +182,17 @@ void doubt_inputs(const Ledger& ledger) {
   if (const auto last = decode_sealed<LastInputs>(ledger.folder()->read(kLastInputs).value_or(""));
       last && last->first == lines)
     for (const std::string& name : last->second) firm.erase(name);
-  const std::set<std::string> leftovers = new_leftovers(ledger.folder());
-  std::optional<files::WrittenNames> own;
-  // A search stands unless the user has changed its answer. It must not find the job's new folders.
-  for (const auto& [name, input] : inputs) {
-    if (input.kind != job::Input::Kind::listing || firm.contains(name)) continue;
-    if (!own) {
-      own.emplace(input.path);
-      for (const std::string& path : leftovers) own->add(path, 1);
-    }
-    if (files::united(files::names_in(input), own->find(input.dataset)) ==
-        files::find_matches(input.path, input.dataset))
+  // A search stands unless the user has changed its answer.
+  for (const auto& [name, input] : inputs)
+    if (input.kind == job::Input::Kind::listing && !firm.contains(name) &&
+        files::names_in(input) == files::find_matches(input.path, input.dataset))
       firm[name] = input;
-  }
   if (firm.size() == inputs.size()) return;
   inputs.merge(inputs_in(*ledger.folder(), kDoubtedInputs));
   ledger.folder()->replace(kDoubtedInputs, encode_sealed(inputs));
   ledger.inputs().clear();
   for (const auto& [name, input] : firm) ledger.inputs().add(input);
   ledger.inputs().sync();
-}
-
-bool has_fewer_matches(const Ledger& ledger) {
-  return std::ranges::any_of(inputs_in(*ledger.folder(), kDoubtedInputs), [](const auto& one) {
-    const job::Input& input = one.second;
-    return input.kind == job::Input::Kind::listing &&
-           !std::ranges::includes(files::find_matches(input.path, input.dataset),
-                                  files::names_in(input));
-  });
 }
 
 job::Inputs outdated_inputs(const Request& request) {
@@ -248,11 +221,18 @@ job::Inputs matches_added(const Ledger& ledger, const job::Summary& summary) {
 
 void require_no_new_matches(const Ledger& ledger, const job::Summary& summary) {
   job::Inputs added = matches_added(ledger, summary);
+  // A file that has taken an output's place may be the one that the job was looking for.
+  std::set<std::string> changed;
+  if (!added.empty())
+    for (const job::Output& write : files::no_longer_held(summary.contents))
+      if (write.dataset.empty()) changed.insert(files::entry_of(write.file.path));
   for (const auto& [name, input] : ledger.inputs().read()) {
     if (input.kind != job::Input::Kind::listing) continue;
-    const files::Names seen = files::united(files::names_in(input), files::names_in(added[name]));
+    const files::Names first = files::names_in(input), own = files::names_in(added[name]);
     for (const std::string& match : files::find_matches(input.path, input.dataset))
-      if (!std::ranges::binary_search(seen, match))
+      if (!std::ranges::binary_search(first, match) &&
+          (!std::ranges::binary_search(own, match) ||
+           changed.contains(files::entry_of(std::filesystem::path(input.path) / match))))
         throw Refusal(fmt::format(
             "the job finished earlier without {}, which was not in {} when it looked. Its outputs "
             "are left as they are. To take that file in, start afresh with another --job",

@@ -27,8 +27,6 @@ void note_lengthened_inputs(const Ledger& ledger, const std::vector<job::Output>
 /// For a job that has failed, whose user may mend a bad input. From now on the inputs that no line
 /// has followed count only if a checkpoint lists them.
 void doubt_inputs(const Ledger& ledger);
-/// Whether a search that is in doubt no longer finds all that it did.
-bool has_fewer_matches(const Ledger& ledger);
 /// Those in doubt that have changed.
 job::Inputs outdated_inputs(const Request& request);
 
@@ -37,8 +35,6 @@ void require_no_new_matches(const Ledger& ledger, const job::Summary& summary);
 /// A list for each of the job's patterns, of the matches that only its own writes have added.
 job::Inputs matches_added(const Ledger& ledger, const job::Summary& summary);
 
-/// A finished job's summary. For any other job it has only the writes that are published.
-job::Summary written_so_far(const Ledger& ledger);
 /// Comes before a finished job runs again. It may then write other files, but these stay its own.
 void remember_outputs(const Ledger& ledger, const job::Summary& summary);
 

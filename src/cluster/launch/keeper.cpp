@@ -234,7 +234,7 @@ class Keeper {
         ledger_.directory().string()});
   }
 
-  /// The directory is an old one, from before the job was run from the start again. All that this
+  /// The directory is an old one, from before it was given to another job. All that this
   /// keeper knows is of the earlier run, so it goes, and the command starts another.
   void follow_restart(int restarts) {
     if (state_.has_ended()) return;

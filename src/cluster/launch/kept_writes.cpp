@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "cluster/launch/attic.h"
+#include "base/files/replacing.h"
 #include "cluster/launch/publishing.h"
 
 namespace tessel::launch {
@@ -20,7 +20,7 @@ std::map<std::string, job::StagedFile> stages_of(const std::vector<job::Output>&
 
 void link_all(const OwnFolder& from, const OwnFolder& to) {
   for (const std::string& name : from.names())
-    link_or_copy(FileDescriptor::open(from.path(name), O_RDONLY), to.descriptor(), name);
+    files::link_or_copy(FileDescriptor::open(from.path(name), O_RDONLY), to.descriptor(), name);
   to.sync();
 }
 

@@ -346,11 +346,13 @@ bool Ledger::has_whole_log() const {
 
 void Ledger::clear() const {
   if (const life::JobState now = book_.state(); now.finish) reopen(now.run, now.turn + 1);
+  book_.forget_tuning();
   inputs().clear();
   node::forget_moves(*folder_);
   clear_log();
-  for (const char* name : {"summary.json", "outputs.earlier", "inputs.doubted", "inputs.last",
-                           "inputs.lengthened", kEvents, kEarlierVersions, Frontier::kName})
+  for (const char* name :
+       {"summary.json", "outputs.earlier", "inputs.doubted", "inputs.last", "inputs.lengthened",
+        kEvents, "outputs.kept", "published.before", Frontier::kName})
     folder_->remove(name);
 }
 

@@ -15,7 +15,7 @@
 //   job.frontier   see frontier.h
 //   job.id         random; see `name_of_build_hold`
 //   outputs.kept/  see kept_writes.h
-//   outputs.saved/ see attic.h
+//   restart.*      see restart/points.h
 //   nodes/         what the nodes and their launchers wrote to standard error
 //   lock           see below
 //
@@ -37,7 +37,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProfile, kind, file, lines, source, elsew
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceSpot, file, offset)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StagedFile, path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Output, file, dataset, hash, iteration, number,
-                                                revision, is_in_pieces)
+                                                revision, is_in_pieces, is_kept)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Summary, iterations, rounds, resumed_from, setup_s,
                                                 solve_s, sent_bytes, max_received_bytes,
                                                 peak_memory_bytes, network_bytes, nonzero_imbalance,
@@ -91,7 +91,7 @@ class Ledger {
   static constexpr char kVariables[] = "job.variables";
   static constexpr char kPrinted[] = "printed", kEarlierPrinted[] = "printed.earlier",
                         kLog[] = "log", kLogLength[] = "log.length", kEvents[] = "events.jsonl",
-                        kPublished[] = "published", kEarlierVersions[] = "published.earlier";
+                        kPublished[] = "published";
 
   explicit Ledger(node::JobFolder folder)
       : folder_(std::move(folder)), book_(node::book_in(folder_)) {}

@@ -2,11 +2,9 @@
 
 #include <unistd.h>
 
-#include <fcntl.h>
 #include <csignal>
 #include <thread>
 
-#include "base/files/fingerprint.h"
 #include "base/job/caller.h"
 #include "cluster/launch/ledger.h"
 #include "cluster/node/workers/worker_messages.h"
@@ -32,6 +30,7 @@ LocalHost::LocalHost(const node::WorkerStart& start, job::Caller* caller,
       directory_(std::move(directory)),
       tiles_(tiles_of_worker(rank_, job.processes, job.tiles)),
       workers_(job.processes),
+      may_go_on_(job.may_go_on),
       points_(points),
       whereabouts_(whereabouts) {}
 
@@ -48,8 +47,12 @@ void LocalHost::applied(std::size_t change, std::int64_t iteration) {
   if (rank_ == 0) node::tell(channel_, says::Applied{change, iteration});
 }
 
+void LocalHost::running(std::int64_t /*iteration*/) {
+  if (points_ && rank_ == 0) node::tell(channel_, says::Running{});
+}
+
 void LocalHost::note_trip(const job::LastTrip& trip) {
-  if (std::exchange(saved_since_, trip.saved_since) != trip.saved_since && rank_ == 0)
+  if (std::exchange(closing_.trip, trip).saved_since != trip.saved_since && rank_ == 0)
     node::tell(channel_, says::Closing{{.trip = trip}});
 }
 
@@ -68,25 +71,6 @@ void LocalHost::read_input(const job::Input& input) try {
   // The command attends to trouble with its directory.
 }
 
-void LocalHost::lacks(const std::string& path) {
-  node::tell(channel_, says::Failed{protocol::Fault::Kind::unreadable,
-                                    "it lacks " + path + " as it was then"});
-  while (true) ::pause();  // The command ends the run.
-}
-
-/// A later write may replace the file, so the restart point gets a second name for it.
-std::string LocalHost::find_published(const job::Output& write, bool rests_on_it) {
-  const std::string& published = write.file.path;
-  if (points_ == nullptr || !rests_on_it) return published;
-  const OwnFolder folder = OwnFolder::make(points_->path());
-  const std::string name = RestartPoints::kReadBack + write.file.name;
-  if (files::hash_now(write, folder.path(name)) == write.hash) return folder.path(name);
-  if (files::hash_now(write, published) != write.hash) lacks(published);
-  link_or_copy(FileDescriptor::open(published, O_RDONLY), folder.descriptor(), name);
-  folder.sync();
-  return published;
-}
-
 void LocalHost::drafts_in(const std::string& folder) {
   if (std::exchange(last_folder_, folder) != folder) node::tell(channel_, says::Drafting{folder});
 }
@@ -101,6 +85,7 @@ void LocalHost::wrote(const std::vector<job::Output>& writes) {
 
 void LocalHost::print(std::int64_t number, const std::string& line) {
   if (caller_) caller_->print(line);
+  closing_ = {closing_.count + 1, closing_.bytes + std::ssize(line) + 1, number + 1, closing_.trip};
   node::tell(channel_, says::Line{number, caller_ ? "" : line});
 }
 
@@ -121,6 +106,7 @@ void LocalHost::end_iteration(std::int64_t iteration,
   if (const auto point = points_ ? points_->board().end_iteration(rank_, iteration) : std::nullopt)
     store(*point, snapshot);
   if (rank_ != 0) return;
+  closing_.count = closing_.bytes = 0;
   const auto now = std::chrono::steady_clock::now();
   if (now < next_report_) return;
   next_report_ = now + 200ms;
@@ -135,7 +121,9 @@ void LocalHost::save_interim(job::Point point, const std::function<job::Snapshot
 bool LocalHost::is_save_overdue() const { return points_ && points_->board().is_overdue(rank_); }
 
 void LocalHost::finished(const job::Summary& summary) {
-  node::tell(channel_, says::Finished{summary});
+  says::Finished message{summary};
+  if (may_go_on_) message.summary.closing_lines = closing_;
+  node::tell(channel_, message);
 }
 
 void LocalHost::store(const checkpoint::CheckpointId& point,

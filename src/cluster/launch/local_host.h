@@ -29,15 +29,13 @@ class LocalHost final : public job::Host {
   bool saves() const override { return false; }
   std::span<const job::Change> changes() const override;
   void applied(std::size_t change, std::int64_t iteration) override;
-  void running(std::int64_t) override {}
+  void running(std::int64_t iteration) override;
   job::Whereabouts* whereabouts() override { return caller_ ? nullptr : &whereabouts_; }
   job::Caller* caller() override { return caller_; }
   void profiled(const job::Summary& so_far) override;
   bool lists_inputs() const override { return !directory_.empty() && !caller_; }
   job::Inputs known_inputs() override;
   void read_input(const job::Input& input) override;
-  void lacks(const std::string& path) override;
-  std::string find_published(const job::Output& write, bool rests_on_it) override;
   void drafts_in(const std::string& folder) override;
   void wrote(const std::vector<job::Output>& writes) override;
   void print(std::int64_t number, const std::string& line) override;
@@ -64,9 +62,10 @@ class LocalHost final : public job::Host {
   std::filesystem::path directory_;  // The job's, if it has one.
   checkpoint::TileRun tiles_;
   int workers_;
+  bool may_go_on_;  // As in job::Job.
   const RestartPoints* points_;
   job::Whereabouts& whereabouts_;
-  std::optional<std::int64_t> saved_since_;  // As in job::LastTrip.
+  job::ClosingLines closing_;  // Those since the last iteration ended.
   std::optional<TileWriter> tile_writer_;
   std::string last_folder_;
   std::chrono::steady_clock::time_point next_report_;

@@ -1,6 +1,9 @@
 #include "cluster/launch/local_outputs.h"
 
+#include <fcntl.h>
+
 #include "base/files/temporary.h"
+#include "cluster/launch/unpublished.h"
 
 namespace tessel::launch {
 
@@ -15,6 +18,8 @@ LocalOutputs::LocalOutputs(const Request& request, std::string job, Display& dis
       log_(request.keeps_points() ? std::make_unique<PublishedLog>(request.job_folder)
                                   : std::make_unique<files::PublishingLog>()) {
   files::Temporary::mark_all(job_);
+  // Its last entry may be in doubt, and only the stage of a run that was killed can tell.
+  publisher_.logged_entries();
 }
 
 void LocalOutputs::note_folder(const std::string& folder) {
@@ -30,16 +35,45 @@ bool LocalOutputs::tell_heir(const job::Output& write) try {
   return false;
 }
 
-node::Published LocalOutputs::publish(std::vector<job::Output> writes) {
+node::Published LocalOutputs::hear(std::vector<job::Output> writes) {
   std::ranges::sort(writes, {}, &job::Output::number);
-  for (const job::Output& write : writes)
-    if (node::Published answer = publish_one(write); !answer.error.empty()) return answer;
+  for (const job::Output& write : writes) {
+    if (request_.keeps_points()) {
+      unsaved_.push_back(write);
+      staged_[write.series] = write.file;
+    } else if (node::Published answer = publish_one(write); !answer.error.empty()) {
+      return answer;
+    }
+  }
   return {};
 }
 
+void LocalOutputs::publish_saved(job::Point point) try {
+  const auto end = unsaved_.begin() + std::exchange(in_snapshot_, 0);
+  std::vector<job::Output> saved(unsaved_.begin(), end);
+  unsaved_.erase(unsaved_.begin(), end);
+  if (saved.empty()) return;
+  // In an `each` a write counts as late as any replay may make it. None will go back so far now.
+  for (job::Output& write : saved)
+    write.iteration = std::min(write.iteration, point.next_end() - 1);
+  publisher_.hear(std::move(saved));
+  if (!std::exchange(keeps_counts_, true)) keep_counts(request_, publisher_);
+  publisher_.publish(Publisher::kAll);
+} catch (const WorldError& error) {
+  display_.say(error.what() +
+               std::string(". The job goes on, and its outputs wait until that is mended"));
+}
+
+bool LocalOutputs::sync_staged() try {
+  for (const job::StagedFile& file : needed_files())
+    if (const std::optional<files::Stage> stage = files::Stage::find(file))
+      FileDescriptor::open(stage->path(file.name), O_RDONLY).sync();
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 node::Published LocalOutputs::publish_one(const job::Output& write) try {
-  if (request_.keeps_points() && !std::exchange(keeps_counts_, true))
-    keep_counts(request_, publisher_);
   publisher_.hear({write});
   // Publishing removes a write that this one supersedes, so that one's note is replaced first.
   const bool is_noted = !write.waits && heirs_.has_notes_for(write.file.path) && tell_heir(write);
@@ -48,7 +82,6 @@ node::Published LocalOutputs::publish_one(const job::Output& write) try {
   if (publisher_.has_put_off(write.file.path) && !is_noted && !tell_heir(write))
     publisher_.publish(Publisher::kAll, Publisher::Merging::now);
   heirs_.forget_published(publisher_);
-  if (write.is_kept || !publisher_.has_published(write)) staged_[write.series] = write.file;
   if (const auto stage = is_resident_ ? files::Stage::find(write.file) : std::nullopt)
     stage->remove_if_empty();
   return {};
@@ -76,19 +109,18 @@ Outcome LocalOutputs::conclude(Outcome outcome) {
   const bool is_done = outcome.status == ExitStatus::done;
   try {
     if (is_done && !is_resident_) {
-      if (request_.keeps_points()) {
-        heirs_.dismiss();  // They would remove the stage, from which the next command can go on.
-        if (!outcome.summary.contents.empty()) keep_counts(request_, publisher_);
-      }
+      if (request_.keeps_points() && !outcome.summary.contents.empty())
+        keep_counts(request_, publisher_);
+      publisher_.publish(Publisher::kAll);
       finish_publishing(request_, publisher_, outcome.summary.contents,
                         [this](const std::string& word) { display_.say(word); });
     } else {
-      publisher_.publish_unsaved();
+      if (outcome.status != ExitStatus::try_later) add_lines(outcome, show_unpublished(unsaved_));
+      publisher_.publish_unsaved();  // It has heard only of those that may be.
     }
   } catch (const std::runtime_error& error) {
     if (!is_done) {
-      if (!outcome.message.ends_with('\n')) outcome.message += "\n";
-      outcome.message += std::string("Not all that the job wrote is in place: ") + error.what();
+      add_lines(outcome, std::string("\nNot all that the job wrote is in place: ") + error.what());
     } else if (dynamic_cast<const UserError*>(&error)) {
       outcome = {ExitStatus::mistake, error.what()};
     } else if (request_.keeps_points()) {

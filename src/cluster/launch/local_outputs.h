@@ -11,8 +11,9 @@
 
 namespace tessel::launch {
 
-/// The publisher (files/publisher.h) of a run on one machine. Rank 0 waits while each write is
-/// published, and meets any error itself.
+/// The publisher (files/publisher.h) of a run on one machine. If the run keeps restart points,
+/// a write waits for the next of those, or for the finish. Otherwise rank 0 waits while each write
+/// is published, and meets any error itself.
 class LocalOutputs {
  public:
   /// A resident job's caller may look at a file after any call, so no merge is put off for that.
@@ -22,13 +23,21 @@ class LocalOutputs {
   void note_folder(const std::string& folder);
 
   /// Returns the answer for rank 0.
-  node::Published publish(std::vector<job::Output> writes);
+  node::Published hear(std::vector<job::Output> writes);
   /// Makes the merges that the clock calls for. Trouble is left for the next write, or the end.
   void tick();
 
   // For restart points.
   /// The staged files that may be read back, or are not published yet.
   std::vector<job::StagedFile> needed_files();
+  bool is_staged(const job::StagedFile& file) { return files_.has(file); }
+  /// Rank 0 has taken a snapshot, which holds all the writes so far.
+  void note_snapshot() { in_snapshot_ = unsaved_.size(); }
+  /// That snapshot is part of a restart point now. Throws a UserError if an output is refused.
+  /// After any other trouble the writes wait.
+  void publish_saved(job::Point point);
+  /// Comes before the finish is recorded, which lets a later command publish them.
+  bool sync_staged();
   files::Publisher& publisher() { return publisher_; }
 
   /// Once the workers are gone. Returns the end as the user is to hear it.
@@ -48,6 +57,8 @@ class LocalOutputs {
   bool is_resident_, keeps_counts_ = false;
   Display& display_;
   std::set<std::string> folders_;
+  std::vector<job::Output> unsaved_;
+  std::size_t in_snapshot_ = 0;                     // Of those.
   std::map<std::int64_t, job::StagedFile> staged_;  // By series. Some may have gone since.
   files::UserFiles files_;
   std::unique_ptr<files::PublishingLog> log_;

@@ -17,7 +17,6 @@
 #include "cluster/launch/local_host.h"
 #include "cluster/launch/local_outputs.h"
 #include "cluster/launch/restart/points.h"
-#include "cluster/life/changes.h"
 #include "cluster/node/spawning/cores.h"
 #include "cluster/node/spawning/supervisor.h"
 #include "cluster/node/stall_watch.h"
@@ -66,7 +65,7 @@ job::Job job_of(const Request& request) {
   job::Job job = request.job;
   job.name = files::name_for_own_run();
   job.secret = unique_suffix();
-  if (request.keeps_points()) job.leftovers = new_leftovers(request.job_folder);
+  job.may_go_on = request.keeps_points() && !request.tunables.empty();
   return job;
 }
 
@@ -145,7 +144,8 @@ class LocalRun {
       return {ExitStatus::try_later, is_superseded ? kSuperseded : kRemoved};
     }
     Outcome outcome = points_ ? conclude_with_points(*outcome_) : outputs_.conclude(*outcome_);
-    if (build_) build_->leave(has_point() ? BuildHold::Job::may_resume : BuildHold::Job::is_over);
+    const bool needs_build = points_ && RestartPoints::needs_build(*request_.job_folder);
+    if (build_) build_->leave(needs_build ? BuildHold::Job::may_resume : BuildHold::Job::is_over);
     return outcome;
   }
 
@@ -153,21 +153,15 @@ class LocalRun {
   /// As on several machines, the end is recorded before any input is replaced, and the point stays
   /// until all is published.
   Outcome conclude_with_points(Outcome outcome) {
-    if (outcome.status == ExitStatus::done &&
-        life::bring_changes_forward(node::book_in(request_.job_folder), outcome.summary.iterations))
-      outcome = {ExitStatus::try_later,
-                 "the job had printed its last lines before it was killed, so the change came too "
-                 "late. The same command makes it after the last iteration"};
-    if (outcome.status != ExitStatus::try_later && !request_.tunables.empty())
+    const bool is_done = outcome.status == ExitStatus::done;
+    if (!is_done && outcome.status != ExitStatus::try_later && job_.may_go_on)
       outcome.summary.closing_lines.emplace(points_->later_lines()).trip = trip_;
-    if (outcome.status == ExitStatus::done &&
-        !(writer_.settle_log() && writer_.record_end(outcome)))
+    if (is_done && !(outputs_.sync_staged() && writer_.settle_log() && writer_.record_end(outcome)))
       outcome = {ExitStatus::try_later,
-                 "the job has finished, but its log cannot be written; free some space in its "
-                 "directory and run the same command again"};
+                 "the job has finished, but its log or its outputs cannot be written; free some "
+                 "space and run the same command again"};
     outcome = outputs_.conclude(outcome);
     if (outcome.status == ExitStatus::done) points_->finish();
-    points_->record_outputs(outcome.status != ExitStatus::try_later);
     if (!has_point()) outputs_.remove_counts();
     return outcome;
   }
@@ -239,18 +233,18 @@ class LocalRun {
           if (coming_failure_) fail(*std::exchange(coming_failure_, {}));
         },
         [&](const says::Read& read) { points_->note_input(read.inputs.at(0)); },
+        [&](const says::Running&) {
+          // All that it has reported so far is of its restart point.
+          outputs_.note_snapshot();
+          publish_saved();
+        },
         [&](const says::Stored& stored) { hear_stored(index, stored); },
         [&](const says::Applied& applied) { hear_applied(applied); },
         [&](const says::Closing& closing) { trip_ = closing.lines.trip; },
         [&](const says::Drafting& drafting) { outputs_.note_folder(drafting.folder); },
         [&](const says::Wrote& wrote) {
           if (writer_.has_lost_directory()) return end({ExitStatus::try_later, kRemoved});
-          try {
-            if (points_) points_->prepare_for(wrote.writes);
-          } catch (const WorldError& error) {
-            return workers_->answer(index, encoding::encode(node::Published{error.what()}));
-          }
-          workers_->answer(index, encoding::encode(outputs_.publish(wrote.writes)));
+          workers_->answer(index, encoding::encode(outputs_.hear(wrote.writes)));
         },
         [&](const says::Reached& reached) {
           writer_.progress(reached.iteration, 0);
@@ -286,8 +280,19 @@ class LocalRun {
   void hear_stored(int index, const says::Stored& stored) {
     const job::Point before = points_->latest().point();
     if (outcome_ || writer_.has_lost_directory() || !points_->hear(index, stored)) return;
-    if (points_->latest().point() > before) writer_.event(restart_point_event(restart_point()));
+    if (points_->latest().point() > before) {
+      writer_.event(restart_point_event(restart_point()));
+      publish_saved();
+    }
     if (last_point_) stop_now();
+  }
+
+  void publish_saved() try {
+    if (!has_point() || writer_.has_lost_directory()) return;
+    outputs_.publish_saved(points_->latest().point());
+    points_->forget_published();
+  } catch (const UserError& error) {
+    end({ExitStatus::mistake, error.what()});
   }
 
   void fail(const says::Failed& failed) {
@@ -309,9 +314,6 @@ class LocalRun {
     if (failed.kind == Kind::mistake) return end({ExitStatus::mistake, failed.text});
     if (failed.kind == Kind::damage) return end({ExitStatus::damaged, failed.text});
     failure_ = failed.text;
-    if (failed.kind == Kind::unreadable && has_point())
-      return end(
-          {ExitStatus::try_later, RestartPoints::refusal(*request_.job_folder, failure_).what()});
     if (failed.kind == Kind::bug) {
       return end({ExitStatus::bug,
                   failure_ + "\nThis is a bug in Tessel, or in an `extern fn` of the program."});

@@ -12,10 +12,9 @@
 #include "base/hash.h"
 #include "base/sealed.h"
 #include "cluster/launch/appended_file.h"
-#include "cluster/launch/attic.h"
-#include "cluster/launch/frontier.h"
 #include "cluster/launch/job_files.h"
 #include "cluster/launch/kept_writes.h"
+#include "cluster/launch/unpublished.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/moves.h"
 #include "cluster/node/output_places.h"
@@ -66,7 +65,6 @@ void finish(const Request& request, const std::string& job, files::Publisher& pu
   if (request.saves() && !request.tunables.empty() && !request.is_unnamed)
     keep_writes(Ledger(request.job_folder), writes);
   finish_publishing(request, publisher, writes, tell);
-  Attic(request.job_folder).clear();
   if (!request.keeps_points())
     return forget_outputs(request.job_folder, job, places_of(request, writes));
   // Its log stays, since only that tells whether the outputs still stand.
@@ -76,7 +74,17 @@ void finish(const Request& request, const std::string& job, files::Publisher& pu
   remove_hidden_files(request.job_folder, job, places_of(request, writes));
 }
 
+std::vector<job::Output> waiting_among(std::vector<job::Output> writes) {
+  std::erase_if(writes, [](const job::Output& write) { return !write.waits; });
+  return writes;
+}
+
 }  // namespace
+
+void add_lines(Outcome& outcome, const std::string& lines) {
+  if (!lines.empty() && outcome.message.ends_with('\n')) outcome.message.pop_back();
+  outcome.message += lines;
+}
 
 std::string name_of_job(const Request& request) {
   return request.keeps_points() ? "" : node::JobDirectory(request.job_folder).job_name();
@@ -98,30 +106,6 @@ void keep_counts(const Request& request, files::Publisher& publisher) {
   if (request.keeps_points() && !folder.has(kOwnName)) folder.replace(kOwnName, unique_suffix());
   publisher.keep_counts(folder.read(kOwnName).value_or(name_of_job(request)),
                         request.job.output_directory, /*are_lasting=*/!request.tunables.empty());
-}
-
-std::vector<job::Output> published_writes(const node::JobFolder& folder) {
-  files::UserFiles files([](const std::string&) {});
-  PublishedLog log(folder);
-  std::vector<job::Output> writes = files::Publisher(files, log).published_writes();
-  for (const auto& [path, leftover] : log.leftovers())
-    for (const auto& [dataset, mark] : leftover.writes)
-      if (files.look_at(path)) writes.push_back(mark.write_to(path, dataset));
-  return writes;
-}
-
-std::set<std::string> new_leftovers(const node::JobFolder& folder) {
-  std::set<std::string> entries;
-  for (const auto& [path, leftover] : PublishedLog(folder).leftovers())
-    if (leftover.old_name.empty() && files::hash_of(path) == leftover.hash)
-      entries.insert(files::entry_of(path));
-  return entries;
-}
-
-void remember_versions(const node::JobFolder& folder, const std::vector<job::Output>& more) {
-  files::UserFiles files([](const std::string&) {});
-  PublishedLog log(folder);
-  files::Publisher(files, log).remember_versions(more);
 }
 
 bool has_hidden_files(const node::JobFolder& folder, const std::string& directory) {
@@ -147,13 +131,13 @@ Outcome unpublished(const std::runtime_error& error, bool can_resume) {
   if (dynamic_cast<const files::Changed*>(&error)) return {ExitStatus::try_later, error.what()};
   if (dynamic_cast<const UserError*>(&error)) return {ExitStatus::mistake, error.what()};
   const bool is_lost = dynamic_cast<const files::LostOutput*>(&error);
-  return {.status = ExitStatus::try_later,
-          .message = fmt::format("the job has finished, but {}{}. The same command {}",
-                                 is_lost ? "" : "it ", error.what(),
-                                 !can_resume ? "runs it again"
-                                 : is_lost   ? "computes that again"
-                                             : "tries that again, and computes nothing"),
-          .lacks_output = is_lost};
+  return {
+      .status = ExitStatus::try_later,
+      .message = fmt::format(
+          "the job has finished, but {}{}. The same command {}", is_lost ? "" : "it ", error.what(),
+          !can_resume ? "runs it again"
+          : is_lost   ? "computes that again, unless it was written before the last save"
+                      : "tries that again, and computes nothing")};
 }
 
 void PublishedLog::start_with(const std::vector<job::Output>& standing) {
@@ -215,42 +199,6 @@ void PublishedLog::keep_first(std::size_t count) {
     file->sync();
   }
   ends_.resize(count + 1);
-}
-
-files::Leftovers PublishedLog::leftovers() {
-  moved_ = node::relocation_in(*folder_);
-  Attic attic(folder_);
-  return life::SavedOutputs::leftovers(attic, *this);
-}
-
-bool PublishedLog::take_back(const std::string& path, const files::Leftover& leftover,
-                             bool sets_aside) {
-  expect_own_turn();
-  if (!status_if_present(directory_of(path))) return false;  // Its user has taken the folder away.
-  // Nothing could make the results of those inputs again, so they are only named.
-  if (!has_lost_inputs_) has_lost_inputs_ = has_fewer_matches(Ledger(folder_));
-  // But a changed job may read the user's file that such a result replaced.
-  const bool needs_old_file = !leftover.may_recur && !leftover.old_name.empty();
-  if (*has_lost_inputs_ && !needs_old_file) return false;
-  std::optional<files::Turn> turn;  // Another job may be adding to it.
-  if (leftover.has_datasets()) turn.emplace(files::target_of(path));
-  Attic attic(folder_);
-  return life::SavedOutputs::take_back(attic, path, leftover, sets_aside || *has_lost_inputs_);
-}
-
-std::set<files::Version> PublishedLog::earlier_versions() {
-  using List = std::vector<files::Version>;
-  const files::Relocation moved = node::relocation_in(*folder_);
-  std::set<files::Version> versions;
-  for (const files::Version& one :
-       decode_sealed<List>(folder_->read(Ledger::kEarlierVersions).value_or("")).value_or(List()))
-    versions.insert({moved(one.path), one.dataset, one.hash});
-  return versions;
-}
-
-void PublishedLog::set_earlier_versions(const std::set<files::Version>& versions) {
-  folder_->replace(Ledger::kEarlierVersions,
-                   encode_sealed(std::vector(versions.begin(), versions.end())));
 }
 
 Publishing::Publishing(net::Loop& loop, const Request& request, Handlers handlers)
@@ -342,31 +290,34 @@ bool Publishing::has_lost(const job::Summary& summary) try {
   return true;
 }
 
-bool Publishing::may_go_back() const {
-  return request_.saves() &&
-         (!request_.tunables.empty() || !node::InputList(request_.job_folder).read().empty());
-}
-
-void Publishing::publish_at_end(const Outcome& outcome) {
-  if (outcome.status == ExitStatus::done)
-    return finish(request_, job_, publisher_, outcome.summary.contents, handlers_.on_notice);
-  if (outcome.status == ExitStatus::try_later && request_.saves())
-    return publisher_.publish(std::max(saved_, outcome.saved.iteration), Merging::now);
-  if (may_go_back()) {
-    Attic attic(request_.job_folder);
-    life::publish_after_failure(publisher_, std::max(saved_, outcome.saved.iteration), attic,
-                                Frontier(request_.job_folder), !request_.tunables.empty());
-  } else {
-    publisher_.publish_unsaved();
+bool Publishing::publish_at_end(Outcome& outcome) {
+  if (outcome.status == ExitStatus::done) {
+    finish(request_, job_, publisher_, outcome.summary.contents, handlers_.on_notice);
+    return false;
   }
-  if (outcome.status == ExitStatus::mistake) name_departed();
+  const bool has_failed = outcome.status != ExitStatus::try_later;
+  const job::Point saved = std::max<job::Point>(saved_, outcome.saved.point());
+  // A job without a name loses its directory if it fails before it has saved.
+  if (request_.saves() && !(request_.is_unnamed && has_failed && saved == 0))
+    publisher_.publish(saved.iteration, Merging::now);
+  else
+    publisher_.publish_unsaved();
+  if (!has_failed) return true;
+  const std::vector<job::Output> unsaved = publisher_.unsaved_writes();
+  add_lines(outcome, show_unpublished(unsaved));
+  if (outcome.status == ExitStatus::mistake) name_departed(unsaved);
+  // A save that was still under way may list the unsaved ones.
+  return heard_.empty() || !unsaved.empty() || (request_.saves() && !request_.tunables.empty()) ||
+         std::ranges::any_of(heard_, [](const auto& one) { return one.second.is_kept; });
 }
 
-void Publishing::name_departed() {
+/// Of the files that should hold their last writes by now.
+void Publishing::name_departed(const std::vector<job::Output>& unsaved) {
   std::set<std::string> waiting;
-  std::vector<job::Output> writes;
+  for (const job::Output& write : unsaved) waiting.insert(write.file.path);
   for (const auto& [series, write] : heard_)
     if (write.waits) waiting.insert(write.file.path);
+  std::vector<job::Output> writes;
   for (const auto& [series, write] : heard_)
     if (!waiting.contains(write.file.path)) writes.push_back(write);
   if (const std::string word = publisher_.word_of_departed(writes); !word.empty())
@@ -378,22 +329,19 @@ Outcome Publishing::conclude(Outcome outcome, bool is_over) {
   take_in();
   const bool is_done = outcome.status == ExitStatus::done;
   places_.merge(places_of(request_, {}));
-  // After an error all that was heard of is published, so the rest is of workers that were killed.
-  bool is_spent = !is_done && outcome.status != ExitStatus::try_later && !heard_.empty() &&
-                  !(request_.saves() && !request_.tunables.empty()) &&
-                  std::ranges::none_of(heard_, [](const auto& one) { return one.second.is_kept; });
+  bool needs_stages = true;
   try {
-    publish_at_end(outcome);
-    is_spent = is_spent && !publisher_.holds_writes_back();
+    needs_stages = publish_at_end(outcome) || is_done;
   } catch (const std::runtime_error& error) {
-    is_spent = false;
     if (is_done) {
+      const std::vector<job::Output> writes = outcome.summary.contents;
       outcome = unpublished(error, request_.saves());
+      if (request_.saves() && dynamic_cast<const files::LostOutput*>(&error))
+        add_lines(outcome, show_unpublished(waiting_among(writes)));
     } else if (!mistake_.empty()) {
       outcome = {ExitStatus::mistake, mistake_};
     } else {
-      if (!outcome.message.ends_with('\n')) outcome.message += "\n";
-      outcome.message += fmt::format("Not all that the job wrote is in place: {}", error.what());
+      add_lines(outcome, fmt::format("\nNot all that the job wrote is in place: {}", error.what()));
     }
     if (is_over && !request_.saves())
       for (const std::string& place : places_) outcome.message += files::reveal_stages(place, job_);
@@ -404,7 +352,7 @@ Outcome Publishing::conclude(Outcome outcome, bool is_over) {
     if (!request_.saves()) forget_outputs(request_.job_folder, job_, places_);
     if (is_done || outcome.is_final())
       for (const std::string& place : places_) files::remove_empty_stages(place, job_);
-    if (is_spent) remove_hidden_files(request_.job_folder, job_, places_);
+    if (!needs_stages) remove_hidden_files(request_.job_folder, job_, places_);
     if (heard_.empty() && publisher_.logged_entries() == 0 &&
         outcome.status != ExitStatus::try_later)
       files::remove_count(request_.job.output_directory, job_);

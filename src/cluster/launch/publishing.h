@@ -1,8 +1,7 @@
 // A job's publisher (files/publisher.h), and what that keeps in the job's directory:
 //
 //   published          its log. An entry is its length, its hash and its bytes; a torn one is none
-//   published.before   if a finished job runs again, the sealed list of its writes that still stood
-//   published.earlier  the sealed list of what it had published whenever its log was cut or removed
+//   published.before   if a finished job goes on, the sealed list of its writes that still stood
 //   published.name     on one machine, the name of its counts (files/counts.h)
 //
 // Inputs are replaced only after the job's end is recorded, so no recovery finds one replaced. If
@@ -31,11 +30,6 @@ class PublishedLog final : public files::PublishingLog {
   void append(const std::string& entry) override;
   void keep_first(std::size_t count) override;
   std::string present_path(const std::string& path) const override { return moved_(path); }
-  files::Leftovers leftovers() override;
-  bool take_back(const std::string& path, const files::Leftover& leftover,
-                 bool sets_aside) override;
-  std::set<files::Version> earlier_versions() override;
-  void set_earlier_versions(const std::set<files::Version>& versions) override;
 
  private:
   void expect_own_turn() const;
@@ -45,7 +39,6 @@ class PublishedLog final : public files::PublishingLog {
   files::Relocation moved_;
   std::vector<std::int64_t> ends_{0};  // Of the file, by how many entries it has.
   bool is_name_synced_ = false;
-  std::optional<bool> has_lost_inputs_;
 };
 
 using Tell = std::function<void(const std::string&)>;
@@ -82,10 +75,9 @@ class Publishing {
   void start_task();
   void take_in();
   void pass_on_notices();
-  void publish_at_end(const Outcome& outcome);
-  void name_departed();
-  /// Whether a job that has failed may take another course from its last save.
-  bool may_go_back() const;
+  /// Returns whether a job that has not finished may still need its staged files.
+  bool publish_at_end(Outcome& outcome);
+  void name_departed(const std::vector<job::Output>& unsaved);
 
   const Request& request_;
   Handlers handlers_;
@@ -117,16 +109,12 @@ void finish_publishing(const Request& request, files::Publisher& publisher,
 std::vector<job::Output> listed_writes(const node::JobFolder& folder);
 /// For an error of that.
 Outcome unpublished(const std::runtime_error& error, bool can_resume);
+/// To its message. Each of the `lines` has a newline before it.
+void add_lines(Outcome& outcome, const std::string& lines);
 /// That of its hidden files. Empty on one machine.
 std::string name_of_job(const Request& request);
 /// For a job that can resume.
 void keep_counts(const Request& request, files::Publisher& publisher);
-/// With those of its leftovers.
-std::vector<job::Output> published_writes(const node::JobFolder& folder);
-/// For `job::Job::leftovers`.
-std::set<std::string> new_leftovers(const node::JobFolder& folder);
-/// As `files::Publisher::remember_versions`.
-void remember_versions(const node::JobFolder& folder, const std::vector<job::Output>& more = {});
 /// Whether that directory has a count or a stage of the job's.
 bool has_hidden_files(const node::JobFolder& folder, const std::string& directory);
 

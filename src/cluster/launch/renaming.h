@@ -8,7 +8,7 @@ namespace tessel::launch {
 /// For a directory that is given to another job.
 void forget_keys(const Request& request);
 
-/// For a job that runs from the start again. It keeps its keys, so that copies of them stay good,
+/// The same if its nodes are started by hand. It keeps its keys, so that copies of them stay good,
 /// and counts one more restart, or `least_restarts` if the machines know of so many.
 void forget_earlier_run(const Request& request, int least_restarts = 0);
 

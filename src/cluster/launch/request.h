@@ -71,7 +71,7 @@ struct Request {
   /// If its project folder has been moved, `fixed_terms_hash` as it was before. Checkpoints hold
   /// that.
   std::optional<std::uint64_t> first_terms;
-  /// Throws a UserError if a run from the start would mistake or spoil a file.
+  /// Throws a UserError if a new job would mistake or spoil a file.
   std::function<void()> require_sound_files = [] {};
   Machines machines;
   int default_processes = 0;  // If it is not one for each machine.

@@ -1,5 +1,4 @@
-// A directory whose job has no checkpoints may be used for another job, unless that would lose
-// work.
+// Whether a command is for the job that its directory holds, or for a new one.
 #pragma once
 
 #include "cluster/launch/ledger.h"
@@ -11,18 +10,16 @@ bool has_used_keys(const Ledger& ledger);
 /// The directories that the request is known to write in.
 std::set<std::string> known_places(const Request& request);
 
-/// Whether the command is that of the `earlier` job on one machine. It is then settled with that
-/// job's terms. Throws a Refusal if it is not, while that job has a restart point or outputs to
-/// publish.
-bool goes_on_here(Request& request, const Json& earlier);
+/// Whether the directory is the `earlier` job's for life. It is once that job has saved or has
+/// taken a change, and for as long as either is in doubt.
+bool is_taken_for_life(const Ledger& ledger, const Json& earlier);
 
-/// Comes after `life::take_up`. Each run on one machine writes its log and lists its inputs anew,
-/// beginning with those of its restart point.
-void prepare_run_here(const Request& request);
+/// Whether the command is for the `earlier` job. It is then settled with that job's terms. Any
+/// other is refused if the directory is taken for life.
+bool is_for_earlier_job(Request& request, const Json& earlier);
 
 /// For any other command: settles the request as a new job, and clears the directory of any
-/// `earlier` one. If that had the same program and `param`s, its tunables keep their values, and it
-/// is never applied to its own result. Nodes that `are_waiting` keep their keys.
+/// `earlier` one. Nodes that `are_waiting` keep their keys.
 void begin_another_job(Request& request, const std::optional<Json>& earlier, bool are_waiting);
 
 }  // namespace tessel::launch

@@ -121,6 +121,14 @@ bool await_network(const Request& request, const Ledger& ledger) {
   return node::await_network(45s, [&] { return ledger.book().state().is_stop_asked(request.run); });
 }
 
+/// Each run on one machine writes its log anew, beginning with the lines of its restart point.
+void prepare_run_here(const Request& request) {
+  const Ledger ledger(request.job_folder);
+  if (const life::JobState facts = ledger.book().state(); facts.finish)
+    ledger.reopen(facts.run, facts.turn + 1);
+  ledger.clear_log();
+}
+
 /// One command's visit to a job's directory. Nothing is changed until it is sure not to be refused.
 class Visit {
  public:
@@ -169,7 +177,6 @@ class Visit {
       return run_here();
     }
     if (!viewer_) viewer_.emplace(request_, shown_bytes_);
-    if (std::exchange(may_end_early_, false)) viewer_->await_changes();
     FileDescriptor keeper;
     if (lock_)
       keeper = start_keeper(request_, was_resumed_ ? earlier : std::nullopt, std::move(lock_));
@@ -182,11 +189,6 @@ class Visit {
       leave_after(*standing);
       return std::nullopt;
     }
-    if (lacks_replaced_write(*outcome)) {
-      leave_after(viewer_->shown_bytes());
-      return std::nullopt;
-    }
-    viewer_->show_held_lines();
     if (!is_done) return outcome;
     // Machines that did not answer at first may have been running all along.
     if (!has_attached_ && !viewer_->has_seen_start())
@@ -194,18 +196,16 @@ class Visit {
     return outcome;
   }
 
+  /// Nothing if the job has finished before it came to a change. It is then taken up again.
   std::optional<Outcome> run_here() {
     const Outcome outcome = run_locally(request_, std::move(door_), shown_bytes_);
-    if (!lacks_replaced_write(outcome)) return outcome;
-    shown_bytes_ = ledger_.log_length().bytes;
+    const life::JobState facts = ledger_.book().state_if_readable().value_or(life::JobState{});
+    if (outcome.status != ExitStatus::done || !facts.lasting ||
+        facts.changes_made() == std::ssize(facts.tunings))
+      return outcome;
+    shown_bytes_ = facts.lasting->bytes;
     lock_.close();
     return std::nullopt;
-  }
-
-  /// A job's first end may have replaced an earlier write that its changed end leaves standing. It
-  /// must then run from the start, as when any early output is gone.
-  bool lacks_replaced_write(const Outcome& outcome) {
-    return std::exchange(has_changed_end_, false) && outcome.lacks_output;
   }
 
   /// A command asks only once, or taking over from a dead keeper would undo another's later change.
@@ -273,22 +273,16 @@ class Visit {
       return Outcome{ExitStatus::try_later,
                      "the process that kept the job was killed, and no machine answers. Nothing "
                      "was saved, so the same command starts from the beginning"};
-    } else if (saves) {
-      settle(request_, earlier, finished ? Approach::rerun : Approach::resume);
-      require_no_original(*earlier);
-      if (!finished) ledger_.log_length();  // A keeper would refuse it too late.
-      node::note_places(*ledger_.folder(), places_in(*earlier),
-                        places_after_move(request_, *earlier));
-      if (!take_up_history()) return show_log(live && live->state != JobState::waiting);
-      if (!viewer_) request_.outdated_inputs = outdated_inputs(request_);
-    } else if (earlier && goes_on_here(request_, *earlier)) {
-      if (!take_up_history()) return show_log(/*has_stragglers=*/false);
-      prepare_run_here(request_);
+    } else if (earlier && goes_on(*earlier)) {
+      if (saves && !finished) ledger_.log_length();  // A keeper would refuse it too late.
+      if (!take_up_history()) return show_log(saves && live && live->state != JobState::waiting);
+      if (!saves) prepare_run_here(request_);
+      if (saves && !viewer_) request_.outdated_inputs = outdated_inputs(request_);
     } else {
-      begin_another_job(request_, earlier, /*are_waiting=*/live.has_value());
+      was_resumed_ = false;
+      begin_another_job(request_, earlier, /*are_waiting=*/live && !saves);
     }
     complete_consent(request_.consent, ledger_.state().value_or(RunState{}), live);
-    if (saves && finished && !missing_input(ledger_)) consent_to_recompute(request_);
     ledger_.describe(is_running ? describe_attached(request_, *earlier) : describe(request_));
     if (request_.machines.launcher != Launcher::none) make_keys(request_, ledger_);
     ledger_.keep_sources(request_);
@@ -296,19 +290,19 @@ class Visit {
     return std::nullopt;
   }
 
+  /// A command that has been following the job never begins another.
+  bool goes_on(const Json& earlier) {
+    if (!viewer_) return is_for_earlier_job(request_, earlier);
+    settle(request_, earlier);
+    return true;
+  }
+
   /// False if nothing is left to compute.
   bool take_up_history() {
     ledger_.require_one_state();
     Records records(request_, /*takes_over=*/viewer_.has_value());
-    const life::Verdict verdict = life::take_up(
-        ledger_.book(), records,
-        {request_.wishes(), request_.limits, request_.keeps_points(), request_.tunables_in_trips});
-    if (verdict.course == life::Course::from_the_start) was_resumed_ = false;
-    has_changed_end_ =
-        verdict.course == life::Course::repeat_end && life::has_unapplied_change(ledger_.book());
-    may_end_early_ = verdict.may_end_early;
-    if (may_end_early_) shown_bytes_ = 0;
-    if (verdict.course != life::Course::show_log) return true;
+    const life::Command command{request_.wishes(), request_.limits, request_.tunables_in_trips};
+    if (life::take_up(ledger_.book(), records, command) != life::Course::show_log) return true;
     note_batch_values(request_, has_attached_);
     // The last run may have died before it could do this.
     if (request_.keeps_points())
@@ -356,7 +350,7 @@ class Visit {
     } else {
       Display display(request_);
       display.print(log.substr(std::min<std::size_t>(shown_bytes_, log.size())));
-      if (const auto missing = request_.keeps_points() ? missing_input(ledger_) : std::nullopt)
+      if (const auto missing = has_used_keys(ledger_) ? std::nullopt : missing_input(ledger_))
         display.say(fmt::format("these results rest on {}, which is no longer there",
                                 missing->description()));
       display.say(fmt::format("the job finished earlier; remove {} to run it afresh",
@@ -371,8 +365,6 @@ class Visit {
   std::optional<Viewer> viewer_;      // Once it has followed a keeper.
   bool has_attached_ = false;         // To a job that was running when the command began.
   bool was_resumed_ = false;          // Nodes of an earlier run may still be at work.
-  bool has_changed_end_ = false;      // It goes on from a finished job's checkpoint, with a change.
-  bool may_end_early_ = false;        // As in `life::Verdict`.
   std::int64_t awaited_changes_ = 0;  // Its own, and all before that.
   std::int64_t shown_bytes_ = 0;      // Of the log, by an earlier viewer.
 };

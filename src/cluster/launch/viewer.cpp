@@ -10,7 +10,6 @@
 #include <sstream>
 
 #include "cluster/launch/log_file.h"
-#include "cluster/life/changes.h"
 #include "cluster/net/frames.h"
 
 namespace tessel::launch {
@@ -131,20 +130,12 @@ void Viewer::look_for_full_disk() {
 }
 
 void Viewer::read_log() {
-  const std::string lines = new_lines(ledger_, Ledger::kPrinted, log_file_, log_read_);
-  if (!held_) return display_.print(lines);
-  *held_ += lines;
-  if (!life::has_unapplied_change(ledger_.book())) show_held_lines();
+  display_.print(new_lines(ledger_, Ledger::kPrinted, log_file_, log_read_));
 }
 
 std::optional<std::int64_t> Viewer::ended_before(std::int64_t changes) const {
   if (end_.value("changes_made", changes) >= changes) return std::nullopt;
-  return std::min<std::int64_t>(shown_bytes(), end_.at("lasting_bytes"));
-}
-
-void Viewer::show_held_lines() {
-  if (held_) display_.print(*held_);
-  held_.reset();
+  return std::min<std::int64_t>(log_read_, end_.at("lasting_bytes"));
 }
 
 /// Of what happened before it attached, it shows the notices, and a pause that still holds.

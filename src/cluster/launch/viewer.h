@@ -27,10 +27,6 @@ class Viewer {
   bool has_seen_start() const { return has_seen_start_; }
   /// Shows the lines that have not been shown yet.
   void read_log();
-  /// Holds the lines back until every change has been made, since an end before that is taken back.
-  void await_changes() { held_.emplace(); }
-  void show_held_lines();
-  std::int64_t shown_bytes() const { return log_read_ - (held_ ? std::ssize(*held_) : 0); }
   /// If the job has ended with fewer changes made than that, and can take its end back: how much of
   /// what has been shown will stand.
   std::optional<std::int64_t> ended_before(std::int64_t changes) const;
@@ -50,7 +46,6 @@ class Viewer {
   life::Run run_ = 0;        // Likewise.
   FileDescriptor log_file_, events_file_;
   std::int64_t log_read_ = 0, events_read_ = 0;
-  std::optional<std::string> held_;
   int signals_seen_ = 0;
   std::optional<Outcome> outcome_;
   Json end_ = Json::object();  // The event.

@@ -110,14 +110,13 @@ void Book::abandon_outputs() const {
     add(now.run, Abandoned{now.finish->as<Finished>()->turn}, Durability::synced);
 }
 
-void Book::forget_changes() const {
-  const std::vector<Fact> all = facts();
-  const std::map<std::int64_t, Fact> tunings = fold(all, job_).tunings;
-  if (tunings.empty()) return;
-  sync_and_remove(superseded(all));
-  for (auto last = tunings.rbegin(); last != tunings.rend(); ++last)
-    sync_and_remove({last->second.name});
-  sync();
+void Book::forget_tuning() const {
+  std::vector<std::string> names;
+  for (const Fact& fact : facts())
+    if (fact.as<Tuned>() || fact.as<Lasting>() || fact.as<Trip>() || fact.as<Repeated>())
+      names.push_back(fact.name);
+  for (const std::string& name : names) shelf_->remove(name);
+  if (!names.empty()) sync();
 }
 
 }  // namespace tessel::life

@@ -65,8 +65,8 @@ class Book {
   bool publish(const std::function<void(const std::string& list)>& publish) const;
   /// In place of that, before the files on the list are removed.
   void abandon_outputs() const;
-  /// Removes every `Tuned`. A crash leaves the earlier changes.
-  void forget_changes() const;
+  /// For a directory that is given to another job: removes all that a change to tunables goes by.
+  void forget_tuning() const;
 
  private:
   std::vector<Fact> facts() const;

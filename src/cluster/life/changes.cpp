@@ -41,7 +41,8 @@ bool has_unapplied_change(const Book& book) {
 
 void record_change(const Book& book, std::size_t number, const job::Change& change) {
   const JobState state = book.state();
-  Tuned tuned{std::int64_t(number), 0, change.is_placed, change.place, change.applied};
+  Tuned tuned{std::int64_t(number), state.list_of_changes * Tuned::kRevisionsPerList,
+              change.is_placed, change.place, change.applied};
   if (const auto last = state.tunings.find(tuned.number); last != state.tunings.end())
     tuned.revision = last->second.as<Tuned>()->revision + 1;
   book.add(state.run, tuned, Durability::synced, encoding::encode(change.values));
@@ -82,9 +83,15 @@ job::Changes recall_changes(const Book& book, const Values& first, const Values&
     std::erase_if(unasked, [&](const auto& one) { return change.values.contains(one.first); });
   unasked = new_values(unasked, latest_values(first, all));
   if (!unasked.empty()) all.push_back({unasked});
-  // In this order a crash leaves no gap, and none is overwritten before it has its new number.
-  for (std::size_t i = own.size(); i < all.size(); ++i) record_change(book, i, all[i]);
-  for (std::size_t i = own.size(); i-- > alike;) record_change(book, i, all[i]);
+  const JobState state = book.state();
+  const std::int64_t list = state.last_list_begun + 1;
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    const job::Change& change = all[i];
+    const Tuned tuned{std::int64_t(i), list * Tuned::kRevisionsPerList, change.is_placed,
+                      change.place, change.applied};
+    book.add(state.run, tuned, Durability::synced, encoding::encode(change.values));
+  }
+  book.add(state.run, Recalled{list}, Durability::synced);
   return all;
 }
 
@@ -96,20 +103,6 @@ job::Changes place_changes(const Book& book, const job::Place& place) {
     record_change(book, i, changes[i]);
   }
   return changes;
-}
-
-bool bring_changes_forward(const Book& book, std::int64_t iterations) {
-  job::Changes changes = changes_in(book);
-  const job::Place last{iterations};
-  bool has_moved = false;
-  for (std::size_t i = 0; i < changes.size(); ++i) {
-    if (changes[i].applied || (changes[i].is_placed && changes[i].place == last)) continue;
-    changes[i].is_placed = true;
-    changes[i].place = last;
-    record_change(book, i, changes[i]);
-    has_moved = true;
-  }
-  return has_moved;
 }
 
 std::string describe_values(const Values& values) {

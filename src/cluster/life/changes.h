@@ -1,5 +1,5 @@
 // The changes to a job's tunables (base/job/tuning.h), as facts. With the values that the job began
-// with they are its **history**: a run from the start repeats each change at its place.
+// with they are its **history**: every replay repeats each change at its place.
 #pragma once
 
 #include "cluster/life/book.h"
@@ -23,16 +23,14 @@ Values new_values(Values values, const Values& known);
 Values ask_for(const Book& book, const Values& first, const Values& values);
 
 /// For a directory that is older than the checkpoint, which holds the changes `made`. Its list then
-/// has those, whatever else it had, and the command's own `values`. Returns that.
+/// has those, whatever else it had, and the command's own `values`. Returns that. A crash leaves
+/// the old list or the new one.
 job::Changes recall_changes(const Book& book, const Values& first, const Values& values,
                             job::Changes made);
 
 /// For a job on one machine, which has no coordinator to place its changes.
 /// Gives those that have no place this one, and returns all.
 job::Changes place_changes(const Book& book, const job::Place& place);
-/// For a run that has ended before it came to a change. Moves that to the given iteration, and says
-/// whether any has moved.
-bool bring_changes_forward(const Book& book, std::int64_t iterations);
 
 /// Such as "`limit` = 200, `step` = 0.5".
 std::string describe_values(const Values& values);

@@ -122,6 +122,16 @@ struct Tuned {
   job::Place place;
   std::optional<std::int64_t> applied;
   TESSEL_FIELDS(number, revision, is_placed, place, applied)
+
+  /// A list of changes that replaces the job's begins at the next multiple of this.
+  static constexpr std::int64_t kRevisionsPerList = 1'000'000'000;
+  std::int64_t list() const { return revision / kRevisionsPerList; }
+};
+/// From now on the job's changes are the `Tuned` of this list, and no longer of an earlier one.
+struct Recalled {
+  static constexpr std::string_view kKind = "recalled";
+  std::int64_t list = 0;
+  TESSEL_FIELDS(list)
 };
 
 /// It binds every keeper of its run and of earlier ones, and no keeper of a later run. It is not
@@ -191,8 +201,8 @@ struct Garbled {
 };
 
 using Statement = std::variant<Begun, Voted, Ended, Finished, Published, Abandoned, Reopened, Stays,
-                               Lasting, Trip, Repeated, Tuned, StopAsked, Asked, Closed, Saved,
-                               Dismissed, Unanswered, Garbled>;
+                               Lasting, Trip, Repeated, Recalled, Tuned, StopAsked, Asked, Closed,
+                               Saved, Dismissed, Unanswered, Garbled>;
 
 struct Fact {
   std::string name;

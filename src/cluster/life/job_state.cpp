@@ -23,6 +23,7 @@ std::pair<std::int64_t, std::int64_t> age_of(const Fact& fact) {
                  [&](const Asked& one) { return Age(fact.run, one.serial); },
                  [&](const Stays& one) { return Age(fact.run, one.serial); },
                  [](const Closed& one) { return Age(one.count, 0); },
+                 [](const Recalled& one) { return Age(one.list, 0); },
                  [](const Tuned& one) { return Age(one.number, one.revision); },
                  [](const Saved& one) { return Age(one.news.saved.generation, 0); },
                  [](const Dismissed& one) { return Age(one.saved.generation, one.epoch.number); },
@@ -85,7 +86,14 @@ void add(JobState& state, const Fact& fact, JobId job) {
       [&](const Lasting& lasting) { state.lasting = lasting; },
       [&](const Trip& trip) { state.trip = trip; },
       [&](const Repeated& repeated) { state.repeated = repeated; },
-      [&](const Tuned& tuned) { state.tunings.insert_or_assign(tuned.number, fact); },
+      [&](const Recalled& recalled) {
+        state.list_of_changes = state.last_list_begun = recalled.list;
+      },
+      [&](const Tuned& tuned) {
+        state.last_list_begun = std::max(state.last_list_begun, tuned.list());
+        if (tuned.list() == state.list_of_changes)
+          state.tunings.insert_or_assign(tuned.number, fact);
+      },
       [&](const Closed& closed) { state.closings = closed.count; },
       [&](const Saved& saved) {
         if (saved.job == job) state.notes.include(saved.news);
@@ -125,34 +133,39 @@ bool supersedes(const Fact& later, const Fact& fact) {
     return (later.as<Finished>() || later.as<Reopened>()) && age_of(later) > age_of(fact);
   };
   return std::visit(
-      Overloaded{
-          [&](const Ended&) { return later.as<Begun>() && age_of(later) > age_of(fact); },
-          [&](const Begun&) { return is_next_run; },
-          [&](const Finished&) { return undoes_finish(); },
-          [&](const Published&) { return undoes_finish(); },
-          [&](const Abandoned&) { return undoes_finish(); },
-          [&](const Stays&) { return is_next || is_next_run; },
-          [&](const StopAsked&) { return is_next || is_next_run; },
-          [&](const Asked& one) {
-            return is_next_run || (is_next && later.as<Asked>()->wish == one.wish);
-          },
-          [&](const Saved& one) {
-            if (next_vote) return next_vote->job != one.job;
-            const Saved* other = later.as<Saved>();
-            if (!other || other->job != one.job) return false;
-            if (other->news == one.news) return later.run > fact.run;
-            return includes(other->news, one.news) && !includes(one.news, other->news);
-          },
-          [&](const Dismissed& one) {
-            return next_vote && (next_vote->job != one.job || knows_of(next_vote->memory, one));
-          },
-          [&](const Tuned& one) { return is_next && later.as<Tuned>()->number == one.number; },
-          [&](const Unanswered&) { return is_next_run; },
-          [&](const Garbled& one) {
-            if (one.was_change) return false;
-            return one.was_vote ? next_vote != nullptr && fact.run > 0 : is_next_run;
-          },
-          [&](const auto&) { return is_next; }},
+      Overloaded{[&](const Ended&) { return later.as<Begun>() && age_of(later) > age_of(fact); },
+                 [&](const Begun&) { return is_next_run; },
+                 [&](const Finished&) { return undoes_finish(); },
+                 [&](const Published&) { return undoes_finish(); },
+                 [&](const Abandoned&) { return undoes_finish(); },
+                 [&](const Stays&) { return is_next || is_next_run; },
+                 [&](const StopAsked&) { return is_next || is_next_run; },
+                 [&](const Asked& one) {
+                   return is_next_run || (is_next && later.as<Asked>()->wish == one.wish);
+                 },
+                 [&](const Saved& one) {
+                   if (next_vote) return next_vote->job != one.job;
+                   const Saved* other = later.as<Saved>();
+                   if (!other || other->job != one.job) return false;
+                   if (other->news == one.news) return later.run > fact.run;
+                   return includes(other->news, one.news) && !includes(one.news, other->news);
+                 },
+                 [&](const Dismissed& one) {
+                   return next_vote &&
+                          (next_vote->job != one.job || knows_of(next_vote->memory, one));
+                 },
+                 [&](const Tuned& one) {
+                   if (const auto* recalled = later.as<Recalled>())
+                     return recalled->list > one.list();
+                   const auto* next = later.as<Tuned>();
+                   return is_next && next->number == one.number && next->list() == one.list();
+                 },
+                 [&](const Unanswered&) { return is_next_run; },
+                 [&](const Garbled& one) {
+                   if (one.was_change) return false;
+                   return one.was_vote ? next_vote != nullptr && fact.run > 0 : is_next_run;
+                 },
+                 [&](const auto&) { return is_next; }},
       fact.what);
 }
 

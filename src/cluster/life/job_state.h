@@ -28,6 +28,8 @@ struct JobState {
   std::optional<Repeated> repeated;      // Likewise.
   std::optional<Trip> trip;              // Likewise.
   bool has_damaged_change = false;
+  /// The `Tuned::list` that counts, and the highest that any `Tuned` has.
+  std::int64_t list_of_changes = 0, last_list_begun = 0;
 
   std::vector<Asked> asked;  // In order.
   std::int64_t last_asked = 0, last_answered = 0;

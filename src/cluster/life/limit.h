@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 
@@ -14,11 +13,6 @@ struct Limit {
   std::set<std::string> reopened_by;
   /// Those of them that still can, if `break` or `return` has left the last loop.
   std::set<std::string> reopened_after_break_by;
-  /// Raising it changes none of the iterations that the job has made.
-  bool is_plain = false;
-  std::optional<std::int64_t> preset;  // Its default, if that is a plain number.
-  /// No loop's head names it, and it does more than end loops.
-  bool is_a_weight = false;
 };
 
 using Limits = std::map<std::string, Limit>;

@@ -99,7 +99,6 @@ struct Outcome {
   checkpoint::Epoch epoch;  // The last that its coordinator knew to be adopted.
   /// If enough machines have halted: no later iteration is saved, or can be without a client.
   std::optional<std::int64_t> ceiling;
-  bool lacks_output = false;  // It has finished, but cannot publish all. No node is told of that.
 
   /// A coordinator that gave up in a pause may have been the minority of a job that runs on.
   bool is_final() const { return status != ExitStatus::try_later || stopped; }

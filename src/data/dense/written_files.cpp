@@ -165,13 +165,13 @@ files::Location WrittenFiles::begin_read(const files::WriteTable::Meant& meant) 
   files::Location own = location;
   if (write->is_kept) {
     own.path = find_intact(*write);
-  } else if (host_.outlet()) {
+  } else if (host_.outlet() || host_.takes_snapshots()) {
     refuse_second_name(location.path, file.path);
   } else if (const auto stage = files::Stage::find(write->file);
              stage && stage->size_of(write->file.name)) {
     own.path = stage->path(write->file.name);
   } else {
-    own.path = host_.find_published(*write, write->number <= writes_in_snapshot_);
+    own.path = write->file.path;
   }
   return own;
 }

@@ -43,7 +43,10 @@ std::string version_needed(const std::string& command, Words words) try {
     const std::string directory = value_of("--job", words);
     const nlohmann::json job = job_in(directory);
     if (!job.is_object()) return "";
-    const bool has_point = !own_file(directory, "/restart.point/point").empty();
+    // A build of format 1 would remove its restart point for a mistyped command.
+    const bool has_point =
+        job.value("format", 0) > 1 && !(own_file(directory, "/restart.point/point").empty() &&
+                                        own_file(directory, "/restart.point/last").empty());
     return has_point || job.value("checkpoints", false) ? job.value("version", "") : "";
   }
   if (command == "status" || command == "stop" || command == "export" || command == "report")

@@ -7,7 +7,7 @@ namespace tessel::cli {
 
 life::Limits limits_of_loops(const tree::Program& program);
 
-/// The tunables on which it may depend whether an iteration fails.
+/// The tunables that the program may read before its last iteration is over.
 std::set<std::string> tunables_in_trips(const tree::Program& program);
 
 }  // namespace tessel::cli

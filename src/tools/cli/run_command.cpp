@@ -163,7 +163,8 @@ ExitStatus run_program(RunOptions options) {
   options.request.require_sound_files = [&program, job] {
     require_replaceable_outputs(program.tree, job);
   };
-  // A job that has begun may be past those writes, so it is checked only if it starts over.
+  // A job that has begun may be past those writes, so it is checked only if another takes its
+  // place.
   const std::filesystem::path& directory = options.request.job_directory;
   if (directory.empty() || !launch::Ledger::is_in(directory)) options.request.require_sound_files();
   if (!options.interpret) return conclude(compile_and_run(options, program), job);

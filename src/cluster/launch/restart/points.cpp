@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/files/fingerprint.h"
+#include "base/files/replacing.h"
 #include "base/job/kinship.h"
 #include "base/sealed.h"
 #include "cluster/checkpoint/gathering.h"
@@ -16,7 +17,8 @@
 namespace tessel::launch {
 namespace {
 
-constexpr char kRecord[] = "point", kLast[] = "last", kLines[] = "lines", kListings[] = "inputs";
+constexpr char kRecord[] = "point", kLast[] = "last", kLines[] = "lines";
+constexpr char kEnded[] = "restart.ended";
 /// However short the period, a job computes for so many times as long as a point took.
 constexpr int kLeastWorkPerPoint = 10;
 
@@ -37,7 +39,7 @@ RestartPoint read_point(const OwnFolder& job_folder, std::uint64_t terms) {
   if (record->first != terms)
     throw Refusal(
         fmt::format("the restart point in {} is of another program, build, parameter or option. "
-                    "Undo that to go on from it, or remove it to start from the beginning",
+                    "Undo that to go on from it, or choose another --job",
                     folder.path()));
   RestartPoint point = encoding::decode<RestartPoint>(record->second).value();
   const files::Relocation moved = node::relocation_in(job_folder);
@@ -72,6 +74,14 @@ RestartPoint checked_point(const Request& request) {
   return point;
 }
 
+void remove_folder(const OwnFolder& job_folder) {
+  const std::optional<OwnFolder> own = job_folder.find_folder(RestartPoints::kFolder);
+  if (!own) return;
+  own->remove(kRecord);  // Or a kill could leave what passes for a damaged point.
+  job_folder.remove(RestartPoints::kFolder);
+  job_folder.sync();
+}
+
 }  // namespace
 
 RestartPoints::RestartPoints(const Request& request, const job::Job& job, LocalOutputs& outputs,
@@ -84,14 +94,11 @@ RestartPoints::RestartPoints(const Request& request, const job::Job& job, LocalO
       terms_(portable_terms_hash(request)),
       period_(request.save_period),
       board_(job.processes) {
-  if (is_one_in(*job_folder_))
-    resume();
-  else
-    inputs_ = node::InputList(job_folder_).read();
+  if (is_one_in(*job_folder_)) resume();
+  inputs_.merge(node::InputList(job_folder_).read());
   if (!request.tunables.empty()) {
-    changes_ =
-        life::place_changes(node::book_in(job_folder_), frontier_.place().from(latest_.id.point()));
-    saved_outputs_.emplace(attic_, outputs_.publisher(), frontier_);
+    const job::Place shown = life::beyond_all_shown(Frontier(job_folder_), outputs_.publisher());
+    changes_ = life::place_changes(node::book_in(job_folder_), shown.from(latest_.id.point()));
   }
   epoch_ = {latest_.id.epoch.number + 1};
   due_ = Clock::now() + period_;
@@ -102,8 +109,13 @@ bool RestartPoints::is_one_in(const OwnFolder& job_folder) {
   return found && found->has(kRecord);
 }
 
-node::InputList RestartPoints::later_listings() const {
-  return node::InputList(std::make_shared<OwnFolder>(folder()));
+bool RestartPoints::needs_build(const OwnFolder& job_folder) {
+  const std::optional<OwnFolder> found = job_folder.find_folder(kFolder);
+  return found && (found->has(kRecord) || found->has(kLast));
+}
+
+bool RestartPoints::has_had_one(const OwnFolder& job_folder) {
+  return needs_build(job_folder) || job_folder.has(kEnded);
 }
 
 void RestartPoints::require_use(const Request& request) try {
@@ -111,52 +123,42 @@ void RestartPoints::require_use(const Request& request) try {
 } catch (const Untrusted&) {
   throw;
 } catch (const UserError& reason) {
-  throw refusal(*request.job_folder, reason.what());
+  throw Refusal(
+      fmt::format("the job cannot go on from its restart point, because {}. Undo that, or start "
+                  "a new job with another --job",
+                  reason.what()));
 }
 
-job::Inputs RestartPoints::later_inputs(const Request& request) {
-  const RestartPoint point = read_point(*request.job_folder, portable_terms_hash(request));
-  job::Inputs inputs = node::InputList(request.job_folder).read();
-  std::erase_if(inputs, [&](const auto& one) {
-    return one.second.kind == job::Input::Kind::listing || point.inputs.contains(one.first);
-  });
-  return inputs;
-}
-
-Refusal RestartPoints::refusal(const OwnFolder& job_folder, const std::string& reason) {
-  return Refusal{
-      fmt::format("the job cannot go on from its restart point, because {}. Undo that, or remove "
-                  "{} to start from the beginning",
-                  reason, job_folder.path(kFolder))};
-}
-
-void RestartPoints::remove(const OwnFolder& job_folder) {
-  const std::optional<OwnFolder> own = job_folder.find_folder(kFolder);
-  if (!own) return;
-  own->remove(kRecord);  // Or a kill could leave what passes for a damaged point.
-  job_folder.remove(kFolder);
-  job_folder.sync();
+void RestartPoints::forget(const OwnFolder& job_folder) {
+  remove_folder(job_folder);
+  job_folder.remove(kEnded);
 }
 
 void RestartPoints::retire(const Request& request) {
   const OwnFolder& job_folder = *request.job_folder;
   const std::optional<OwnFolder> own = job_folder.find_folder(kFolder);
   if (!own) return;
+  if (own->has(kRecord)) job_folder.replace(kEnded, "");
   if (!request.tunables.empty() && own->has(kRecord)) own->rename(kRecord, kLast);
-  if (!own->has(kLast)) remove(job_folder);
+  if (!own->has(kLast)) remove_folder(job_folder);
 }
 
-bool RestartPoints::can_repeat_end(const Request& request, std::int64_t iterations) try {
-  return request.job_folder->has(kFolder) &&
-         checked_point(request).id.point().next_end() <= iterations;
-} catch (const std::runtime_error&) {
-  return false;
+std::optional<life::LastSave> RestartPoints::last_of(const Request& request) {
+  if (!has_had_one(*request.job_folder)) return life::LastSave{};
+  if (!needs_build(*request.job_folder)) return std::nullopt;
+  require_use(request);
+  const RestartPoint point = read_point(*request.job_folder, portable_terms_hash(request));
+  life::LastSave save{point.id.point()};
+  // A staged file's name begins with its write's number.
+  for (const auto& [name, kept] : point.kept) save.kept_writes.insert(std::stoll(name));
+  return save;
 }
 
 void RestartPoints::recall_last(const OwnFolder& job_folder) {
-  const OwnFolder own = job_folder.make_folder(kFolder);
-  if (!own.has(kRecord)) own.rename(kLast, kRecord);
-  own.sync();
+  const std::optional<OwnFolder> own = job_folder.find_folder(kFolder);
+  if (!own || !own->has(kLast)) return;
+  own->rename(kLast, kRecord);
+  own->sync();
 }
 
 void RestartPoints::resume() {
@@ -164,18 +166,19 @@ void RestartPoints::resume() {
   earlier_lines_ = lines_of(latest_, folder());
   changes_made_ = latest_.changes.size();
   inputs_ = latest_.inputs;
-  inputs_.merge(node::relocation_in(*job_folder_)(later_listings().read()));
-  for (const auto& [name, input] : inputs_) node::InputList(job_folder_).add(input);
+  const job::Inputs listed = node::InputList(job_folder_).read();
+  for (const auto& [name, input] : inputs_)
+    if (!listed.contains(name)) node::InputList(job_folder_).add(input);
   last_line_ = latest_.last_line;
   written_bytes_ = latest_.line_bytes;
   hash_of_lines_.add(earlier_lines_);
 
-  for (const auto& [name, kept] : latest_.kept) {
-    job::StagedFile file = kept.file;
+  for (auto& [name, kept] : latest_.kept) {
+    job::StagedFile& file = kept.file;
     file.stage = files::stage_name(job_.name, job_.secret, file.path);
     const files::Stage stage = files::Stage::make(file);
     outputs_.note_folder(directory_of(stage.target()));
-    link_or_copy(folder().open(name, O_RDONLY), stage.folder().descriptor(), name);
+    files::link_or_copy(folder().open(name, O_RDONLY), stage.folder().descriptor(), name);
   }
 }
 
@@ -191,52 +194,14 @@ job::ClosingLines RestartPoints::later_lines() const {
           written_bytes_ + std::ssize(unwritten_lines_) - latest_.line_bytes, last_line_ + 1};
 }
 
-void RestartPoints::record_outputs(bool has_failed) try {
-  if (saved_outputs_ && (has_failed || !request_.tunables.empty()))
-    saved_outputs_->record_end(
-        has_failed ? std::optional(std::max(board_.furthest(), latest_.id.iteration))
-                   : std::nullopt);
+void RestartPoints::note_input(const job::Input& input) { inputs_.emplace(input.name(), input); }
+
+void RestartPoints::forget_published() try {
+  RestartPoint point = latest_;
+  const auto is_published = [&](const auto& one) { return !outputs_.is_staged(one.second.file); };
+  if (std::erase_if(point.kept, is_published) > 0) record(std::move(point));
 } catch (const WorldError&) {
-  return;  // A change then follows all that is published, as after a kill.
-}
-
-void RestartPoints::note_input(const job::Input& input) {
-  const bool may_follow_a_point = !latest_.id.is_start() || next_;
-  if (!inputs_.emplace(input.name(), input).second || !may_follow_a_point) return;
-  if (input.kind == job::Input::Kind::listing) return unwritten_listings_.push_back(input.name());
-  // If the job fails, its user may mend this input.
-  if (!saved_outputs_) saved_outputs_.emplace(attic_, outputs_.publisher(), frontier_);
-  if (next_ && next_->has_lines && !next_->saved_outputs)
-    next_->saved_outputs.emplace(attic_, outputs_.publisher(), frontier_);
-}
-
-void RestartPoints::keep_outputs_before(const job::Output& write) try {
-  if (saved_outputs_) saved_outputs_->keep(write);
-  if (next_ && next_->saved_outputs) next_->saved_outputs->keep(write);
-  if (saved_outputs_ && !request_.tunables.empty()) saved_outputs_->let_stand(write, frontier_);
-} catch (const WorldError&) {
-  if (!request_.tunables.empty()) throw;
-  // A healthy job must not end for want of room here. A bad input's files are then only named.
-  saved_outputs_.reset();
-  if (next_) next_->saved_outputs.reset();
-}
-
-void RestartPoints::prepare_for(const std::vector<job::Output>& writes) {
-  for (const job::Output& write : writes) keep_outputs_before(write);
-  if (unwritten_listings_.empty()) return;
-  try {
-    const node::InputList list = later_listings();
-    const bool is_new = !folder().has(kListings);
-    for (const std::string& name : std::exchange(unwritten_listings_, {}))
-      if (!list.add(inputs_.at(name))) throw WorldError("cannot write " + folder().path(kListings));
-    list.sync();
-    if (is_new) folder().sync();
-  } catch (const WorldError& error) {
-    folder().remove(kRecord);
-    latest_ = {};
-    if (!next_) return give_up_for_now(error.what());
-    next_->error = error.what();
-  }
+  return;  // The next point leaves them out.
 }
 
 void RestartPoints::note_line(const node::says::Line& line) {
@@ -261,16 +226,13 @@ void RestartPoints::write_lines() {
 bool RestartPoints::order() {
   if (next_) return true;
   if (!board_.is_heeded() && latest_.id.is_start() && !is_due()) return false;
-  std::vector<std::string> names;
   try {
     remove_the_rest();
-    names = folder().names();
   } catch (const WorldError& error) {
     give_up_for_now(error.what());
     return false;
   }
-  next_ = {.point = {.id = board_.order(epoch_), .processes = job_.processes},
-           .earlier_names = std::move(names)};
+  next_ = {.point = {.id = board_.order(epoch_), .processes = job_.processes}};
   return true;
 }
 
@@ -279,19 +241,10 @@ bool RestartPoints::hear(int rank, const node::says::Stored& stored) {
   Attempt& next = next_.value();
   if (next.error.empty()) next.error = stored.error;
   if (rank == 0) next.point.id = board_.made();
-  next.has_lines |= rank == 0;
   const bool is_last = ++next.answers == job_.processes;
   try {
     if (rank == 0 && next.error.empty()) add_files_and_lines(next.point);
-    if (rank == 0 && !request_.tunables.empty())
-      next.saved_outputs.emplace(attic_, outputs_.publisher(), frontier_);
-    if (is_last && next.error.empty()) {
-      record(std::move(next.point));
-      std::swap(saved_outputs_, next.saved_outputs);
-      for (const std::string& name : next.earlier_names)
-        if (name.starts_with(kReadBack)) folder().remove(name);
-    }
-    if (is_last && next.saved_outputs) next.saved_outputs->drop();
+    if (is_last && next.error.empty()) record(std::move(next.point));
   } catch (const std::runtime_error& error) {
     next.error = error.what();
   }
@@ -315,13 +268,14 @@ void RestartPoints::add_files_and_lines(RestartPoint& point) {
   point.changes = changes_;
   point.changes.resize(changes_made_);
 
+  outputs_.note_snapshot();
   for (const job::StagedFile& file : outputs_.needed_files()) {
     if (const auto earlier = latest_.kept.find(file.name); earlier != latest_.kept.end()) {
       point.kept.insert(*earlier);
       continue;
     }
-    link_or_copy(files::Stage::make(file).folder().open(file.name, O_RDONLY), own.descriptor(),
-                 file.name);
+    files::link_or_copy(files::Stage::make(file).folder().open(file.name, O_RDONLY),
+                        own.descriptor(), file.name);
     own.open(file.name, O_RDONLY).sync();
     point.kept[file.name] = {file, files::hash_of(own.path(file.name))};
   }
@@ -351,20 +305,16 @@ void RestartPoints::give_up_for_now(const std::string& error) {
 
 void RestartPoints::remove_the_rest() const {
   std::set<std::string> needed{kRecord, kLines};
-  if (!latest_.id.is_start()) needed.insert(kListings);
   for (int rank = 0; rank < latest_.processes; ++rank)
     needed.insert(copy_of(latest_, rank, job_.tiles).file_name());
   const OwnFolder own = folder();
   for (const std::string& name : own.names())
-    if (!needed.contains(name) && !latest_.kept.contains(name) && !name.starts_with(kReadBack))
-      own.remove(name);
+    if (!needed.contains(name) && !latest_.kept.contains(name)) own.remove(name);
 }
 
 void RestartPoints::finish() {
   retire(request_);
   latest_ = {};
-  saved_outputs_.reset();
-  attic_.clear();
 }
 
 }  // namespace tessel::launch

@@ -5,21 +5,20 @@
 //   point      the record of the latest, which is replaced once all that it names is synced
 //   *.copy     each worker's tiles (tiles.h)
 //   lines      the printed lines
-//   inputs     what `glob` and `exists` have seen since, if a file was then written
 //   N-*        a second name, or else a copy, of each staged file that is still needed
-//   read-N-*   the same of a published one that has been read since, through a link
 //
-// A job with tunables keeps its last point when it has finished, so that a limit can be raised. The
-// record is then called `last`, and stands in no other job's way.
+// A job with tunables keeps its last point when it has finished, so that it can go on. The
+// record is then called `last`. Any finished job that has had a point leaves the empty file
+// `restart.ended` beside the folder.
 #pragma once
 
 #include <chrono>
 
 #include "base/hash.h"
-#include "cluster/launch/attic.h"
 #include "cluster/launch/frontier.h"
 #include "cluster/launch/local_outputs.h"
 #include "cluster/launch/restart/board.h"
+#include "cluster/life/history.h"
 #include "cluster/node/input_list.h"
 
 namespace tessel::launch {
@@ -45,19 +44,20 @@ struct RestartPoint {
 /// The command's side.
 class RestartPoints {
  public:
-  static constexpr char kFolder[] = "restart.point", kReadBack[] = "read-";
+  static constexpr char kFolder[] = "restart.point";
   static bool is_one_in(const OwnFolder& job_folder);
+  static bool has_had_one(const OwnFolder& job_folder);
+  /// Whether the job may go on from a point, which only its own build can.
+  static bool needs_build(const OwnFolder& job_folder);
 
   /// Throws a Refusal unless the request's job can go on from its point.
   static void require_use(const Request& request);
-  /// The files that the last run read after it.
-  static job::Inputs later_inputs(const Request& request);
-  static Refusal refusal(const OwnFolder& job_folder, const std::string& reason);
-  static void remove(const OwnFolder& job_folder);
+  /// For a directory that is given to another job.
+  static void forget(const OwnFolder& job_folder);
 
   // For a job that has finished.
   static void retire(const Request& request);
-  static bool can_repeat_end(const Request& request, std::int64_t iterations);
+  static std::optional<life::LastSave> last_of(const Request& request);
   static void recall_last(const OwnFolder& job_folder);
 
   /// Takes up any point that an earlier run has left, which must be of use. `outputs` then has its
@@ -73,7 +73,8 @@ class RestartPoints {
   std::string take_earlier_lines() { return std::exchange(earlier_lines_, {}); }
   std::int64_t last_line() const { return last_line_; }
 
-  /// Those of earlier runs, and then this command's, which follows the point and the frontier.
+  /// Those of earlier runs, and then this command's, which follows the point and all that was
+  /// shown.
   const job::Changes& changes() const { return changes_; }
   /// Returns whether that is news.
   bool note_applied(std::size_t change, std::int64_t iteration);
@@ -83,11 +84,8 @@ class RestartPoints {
   void note_line(const node::says::Line& line);
   void note_input(const job::Input& input);
   const job::Inputs& inputs() const { return inputs_; }
-  /// Comes before a file is published. That outlasts a kill, so a resumed run must not look again
-  /// at a folder that this one has looked at: it would find the file too early.
-  void prepare_for(const std::vector<job::Output>& writes);
-  /// For a run that has not finished, once all is published: lets the next take its outputs back.
-  void record_outputs(bool has_failed);
+  /// Lets go of the files that have been published since the point. Their user may change them.
+  void forget_published();
 
   bool is_due() const { return Clock::now() >= due_; }
   /// Asks the workers for a point. False if there is to be none, as in a run that has only just
@@ -107,18 +105,13 @@ class RestartPoints {
   using Clock = std::chrono::steady_clock;
   struct Attempt {
     RestartPoint point;
-    std::vector<std::string> earlier_names;  // In the folder, when it was ordered.
     int answers = 0;
-    bool has_lines = false;  // Rank 0 has answered, so all that it says now comes after the point.
     std::string error;
     Clock::duration took{};
-    std::optional<life::SavedOutputs> saved_outputs;
   };
 
   OwnFolder folder() const { return job_folder_->make_folder(kFolder); }
-  node::InputList later_listings() const;
   void resume();
-  void keep_outputs_before(const job::Output& write);
   void write_lines();
   void add_files_and_lines(RestartPoint& point);
   void record(RestartPoint point);
@@ -127,7 +120,6 @@ class RestartPoints {
 
   const Request& request_;
   node::JobFolder job_folder_;
-  Attic attic_{job_folder_};
   const job::Job& job_;
   LocalOutputs& outputs_;
   Display& display_;
@@ -139,16 +131,12 @@ class RestartPoints {
   checkpoint::Epoch epoch_;  // Of the workers' files.
   job::Inputs inputs_;
   job::Changes changes_;
-  std::size_t changes_made_ = 0;                 // By the workers, so far.
-  std::vector<std::string> unwritten_listings_;  // Their names.
+  std::size_t changes_made_ = 0;  // By the workers, so far.
   std::string earlier_lines_, unwritten_lines_;
   std::int64_t last_line_ = -1, written_bytes_ = 0;
   Hasher hash_of_lines_;
   Clock::time_point due_;
   std::optional<Attempt> next_;
-  Frontier frontier_{job_folder_};
-  /// If it has tunables, or has read an input since its point.
-  std::optional<life::SavedOutputs> saved_outputs_;
   std::int64_t complained_at_ = -1;  // The latest point then.
 };
 

@@ -6,7 +6,7 @@
 namespace tessel::simulator {
 
 life::Limits FakeProgram::limits() {
-  return {{"first", {{}, {}, true, kPreset}}, {"limit", {{"limit"}, {}, true, kPreset}}};
+  return {{"first", {}}, {"limit", {.reopened_by = {"limit"}}}};
 }
 
 int FakeProgram::value_of(const std::string& name, int preset) const {

@@ -38,7 +38,6 @@ class FakeProgram {
   State step();
 
   std::int64_t iteration() const { return iteration_; }
-  int trips_of_first_loop() const { return int(iteration_) - (is_in_first_loop_ ? 0 : trip_); }
   int value_of(const std::string& name, int preset = kPreset) const;
   const life::Values& values() const { return values_; }
   const job::Changes& made() const { return made_; }

@@ -2,23 +2,11 @@
 
 #include <fmt/format.h>
 
-#include "base/hash.h"
 #include "cluster/life/refusal.h"
 
 namespace tessel::simulator {
-namespace {
 
 using life::Course;
-
-std::uint64_t hash_in(const FakeFiles& files, const std::string& name) {
-  if (!files.contains(name)) return 0;
-  std::uint64_t hash = 1;
-  for (const auto& [dataset, version] : files.at(name).datasets)
-    hash = hash_text(dataset, hash ^ version.value);
-  return hash;
-}
-
-}  // namespace
 
 void FakeFrontier::write(const job::Place& place, Durability durability) {
   directory_.frontier = place;
@@ -42,7 +30,7 @@ std::uint64_t FakeProject::value_at(const std::string& path, const std::string& 
 
 void FakeProject::keep_counts(files::Publisher& publisher) {
   if (!setting.is_on_one_machine)
-    directory.name_of_counts = fmt::format("job-{}", directory.restarts);
+    directory.name_of_counts = "job";
   else if (directory.name_of_counts.empty())
     directory.name_of_counts = std::to_string(++stamps_);
   publisher.keep_counts(directory.name_of_counts, "out", /*are_lasting=*/true);
@@ -52,9 +40,9 @@ void FakeProject::finish(files::Publisher& publisher) {
   book.publish([&](const std::string& /*list*/) {
     publisher.finish(directory.summary.contents);
     directory.word_of_departed = publisher.word_of_departed(directory.summary.contents);
+    all_words += directory.word_of_departed + "\n";
     if (!directory.word_of_departed.empty()) say(directory.word_of_departed);
   });
-  clear();
   if (!setting.is_on_one_machine) return forget_outputs();
   outputs.stage.clear();
   outputs.counts.erase(directory.name_of_counts);
@@ -72,11 +60,6 @@ void FakeProject::forget_outputs() {
 void FakeProject::cut_power() {
   shelf->cut_power();
   directory.frontier = directory.synced_frontier;
-}
-
-void FakeProject::set_first_values(const life::Values& values) {
-  directory.first = values;
-  setting.between("begins with " + life::describe_values(values));
 }
 
 void FakeProject::shorten_log(const life::Lasting& length) {
@@ -98,7 +81,7 @@ life::Results FakeProject::results(bool are_fresh) {
   if (are_fresh) return {};
   std::vector<job::Output> gone = directory.summary.contents;
   std::erase_if(gone, [&](const job::Output& write) { return holds(write); });
-  return life::Results::of(directory.summary.contents, gone, directory.summary.iterations);
+  return {directory.summary.contents, gone};
 }
 
 bool FakeProject::has_whole_log() {
@@ -107,8 +90,14 @@ bool FakeProject::has_whole_log() {
   return true;
 }
 
-bool FakeProject::may_have_checkpoint() {
-  return !setting.is_on_one_machine || directory.restart_point;
+std::optional<life::LastSave> FakeProject::last_save() {
+  if (setting.is_on_one_machine && !directory.restart_point && directory.last_save > 0)
+    return std::nullopt;
+  life::LastSave save{directory.last_save};
+  if (directory.restart_point)
+    for (const auto& [name, file] : directory.restart_point->stage)
+      save.kept_writes.insert(file.datasets.begin()->second.number);
+  return save;
 }
 
 void FakeProject::require_inputs(Course course) {
@@ -116,45 +105,11 @@ void FakeProject::require_inputs(Course course) {
     throw life::Refusal("the model has changed");
 }
 
-void FakeProject::reopen(Course course, const std::vector<job::Output>& standing) {
-  files::Publisher(*this, *this).remember_versions(directory.summary.contents);
+void FakeProject::reopen(const std::vector<job::Output>& standing) {
   forget_outputs();
   setting.between("forgets what it has published");
-  if (course == Course::from_the_start) {
-    directory.restart_point.reset();
-    ++directory.restarts;
-    setting.between("forgets its checkpoints");
-  }
   directory.standing = standing;
   setting.between("notes what stands");
-}
-
-std::string FakeProject::keep(const std::string& path) {
-  if (!outputs.files.contains(path)) return "";
-  return directory.attic.emplace(std::to_string(++stamps_), outputs.files.at(path)).first->first;
-}
-
-void FakeProject::restore(const std::string& name, const std::string& path) {
-  outputs.files.erase(path);
-  if (!name.empty()) outputs.files[path] = directory.attic.at(name);
-  setting.between("puts back " + path);
-}
-
-std::uint64_t FakeProject::hash_at(const std::string& path) { return hash_in(outputs.files, path); }
-
-std::uint64_t FakeProject::hash_of(const std::string& name) {
-  return hash_in(directory.attic, name);
-}
-
-void FakeProject::write_record(const std::string& bytes) {
-  directory.attics_record = bytes;
-  setting.between("records the saved outputs");
-}
-
-void FakeProject::clear() {
-  directory.attic.clear();
-  if (std::exchange(directory.attics_record, std::nullopt))
-    setting.between("forgets the saved outputs");
 }
 
 void FakeProject::append(const std::string& entry) {
@@ -165,11 +120,6 @@ void FakeProject::append(const std::string& entry) {
 void FakeProject::keep_first(std::size_t count) {
   directory.published.resize(count);
   setting.between("shortens the publisher's log");
-}
-
-void FakeProject::set_earlier_versions(const std::set<files::Version>& versions) {
-  directory.earlier_versions = versions;
-  setting.between("remembers what it has published");
 }
 
 std::optional<FakeProject::Look> FakeProject::look_at(const std::string& path) {

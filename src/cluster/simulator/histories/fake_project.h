@@ -22,24 +22,18 @@ struct FakeFile {
 using FakeFiles = std::map<std::string, FakeFile>;
 
 struct FakeCheckpoint {
-  int restarts = 0;  // These two are as the directory had them.
-  life::Values first;
   FakeProgram program;
   FakeFiles stage;  // Only a restart point keeps that.
 };
 
 /// All but the facts.
 struct FakeDirectory {
-  life::Values first;
-  int restarts = 0;
+  std::int64_t last_save = 0;  // That it has heard of.
   std::vector<std::uint64_t> log;
   std::size_t synced_lines = 0;
   job::Place frontier, synced_frontier;
   std::vector<std::string> published;
   std::vector<job::Output> standing;
-  std::set<files::Version> earlier_versions;
-  FakeFiles attic;
-  std::optional<std::string> attics_record;
   std::string name_of_counts;
   job::Summary summary;
   std::size_t lines_at_end = 0;
@@ -70,7 +64,6 @@ struct FakeOutputs {
 
 /// Each change to a disk is followed by a call of `between`, which may throw.
 class FakeProject final : public life::Records,
-                          public life::Attic,
                           public files::PublishingLog,
                           public files::Destinations {
  public:
@@ -84,7 +77,7 @@ class FakeProject final : public life::Records,
 
   FakeProject(Clock& chance, Setting setting);
 
-  FakeProgram program() const { return {directory.first, setting.model, setting.replaces_model}; }
+  FakeProgram program() const { return {{}, setting.model, setting.replaces_model}; }
   FakeFile make_file(const std::string& dataset, FakeFile::Version version) {
     return {{{dataset, version}}, ++stamps_};
   }
@@ -99,43 +92,20 @@ class FakeProject final : public life::Records,
   void cut_power();
 
   life::Frontier& frontier() override { return frontier_; }
-  life::Attic& attic() override { return *this; }
-  files::Destinations& destinations() override { return *this; }
-  files::PublishingLog& published() override { return *this; }
-  life::Values first_values() override { return directory.first; }
-  void set_first_values(const life::Values& values) override;
+  life::Values first_values() override { return {}; }
   void shorten_log(const life::Lasting& length) override;
-  bool has_restart_point() override { return directory.restart_point.has_value(); }
   void say(const std::string& text) override { setting.between("says: " + text); }
   bool publish_the_rest() override;
   life::Results results(bool are_fresh) override;
   bool has_whole_log() override;
-  bool may_have_checkpoint() override;
+  std::optional<life::LastSave> last_save() override;
   void require_inputs(life::Course course) override;
-  void reopen(life::Course course, const std::vector<job::Output>& standing) override;
-  std::string word_of_loss() override { return "its files have changed"; }
-
-  std::string keep(const std::string& path) override;
-  void drop(const std::string& name) override { directory.attic.erase(name); }
-  bool set_aside(const std::string& /*path*/) override { return true; }
-  void restore(const std::string& name, const std::string& path) override;
-  std::uint64_t hash_at(const std::string& path) override;
-  std::uint64_t hash_of(const std::string& name) override;
-  std::optional<std::string> read_record() override { return directory.attics_record; }
-  void write_record(const std::string& bytes) override;
-  void clear() override;
+  void reopen(const std::vector<job::Output>& standing) override;
 
   std::vector<job::Output> standing() override { return directory.standing; }
   std::vector<std::string> read() override { return directory.published; }
   void append(const std::string& entry) override;
   void keep_first(std::size_t count) override;
-  files::Leftovers leftovers() override { return life::SavedOutputs::leftovers(*this, *this); }
-  bool take_back(const std::string& path, const files::Leftover& leftover,
-                 bool sets_aside) override {
-    return life::SavedOutputs::take_back(*this, path, leftover, sets_aside);
-  }
-  std::set<files::Version> earlier_versions() override { return directory.earlier_versions; }
-  void set_earlier_versions(const std::set<files::Version>& versions) override;
 
   bool has(const job::StagedFile& file) override { return outputs.stage.contains(file.name); }
   std::optional<Look> look_at(const std::string& path) override;
@@ -154,6 +124,7 @@ class FakeProject final : public life::Records,
   const life::Book book{shelf};
   FakeDirectory directory;
   FakeOutputs outputs;
+  std::string all_words;               // Of departed outputs, at any finish.
   std::vector<FakeCheckpoint> stores;  // With the archive's. The latest is last.
 
  private:

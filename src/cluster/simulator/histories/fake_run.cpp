@@ -11,6 +11,7 @@ FakeRun::End FakeRun::run(const life::Values& values) {
   const life::JobState found = book_.begin(run_, chance_.draw(), /*is_on_network=*/false);
   turn_ = found.turn + 1;
   if (!is_on_one_machine_) directory_.log.resize(directory_.synced_lines);
+  publisher_.logged_entries();  // As in LocalOutputs, while the last run's stage is there.
   project_.keep_counts(publisher_);
   if (!resume(values)) return End::paused;
   if (found.finish) book_.add(run_, life::Reopened{turn_}, Durability::synced);
@@ -18,22 +19,20 @@ FakeRun::End FakeRun::run(const life::Values& values) {
   if (is_on_one_machine_) {
     directory_.log.clear();
     directory_.synced_lines = 0;
-    saved_outputs_.emplace(project_, publisher_, frontier_);
   }
   pass_on_lines();
-  if (directory_.restart_point) project_.outputs.stage = directory_.restart_point->stage;
-  tell_publisher(program_.list());
+  if (is_on_one_machine_)
+    project_.outputs.stage =
+        directory_.restart_point ? directory_.restart_point->stage : FakeFiles();
+  publisher_.hear(program_.list());
+  publish_saved();
 
   while (true) {
     make_due_changes();
     lines_by_iteration_ = std::ssize(program_.lines());
     const std::size_t writes = program_.writes().size();
-    const bool was_published_before =
-        is_on_one_machine_ && shown_.iterations > program_.iteration();
     const FakeProgram::State state = program_.step();
-    // A job on one machine that is killed as it fails has no record of that iteration's files.
-    if (state == FakeProgram::State::finished ||
-        (state == FakeProgram::State::failed && was_published_before))
+    if (state == FakeProgram::State::finished)
       for (const auto& [write, value] : std::span(program_.writes()).subspan(writes))
         historian_.excuse(value);
     pass_on_lines();
@@ -50,13 +49,8 @@ FakeRun::End FakeRun::run(const life::Values& values) {
 /// The user gives up any checkpoint that is refused.
 bool FakeRun::resume(const life::Values& values) {
   changes_ = life::changes_in(book_);
-  shown_ =
-      is_on_one_machine_
-          ? frontier_.place()
-          : life::beyond_all_shown(frontier_, publisher_).after({0, std::ssize(directory_.log)});
-  std::erase_if(project_.stores, [&](const FakeCheckpoint& one) {
-    return one.restarts != directory_.restarts || one.first != directory_.first;
-  });
+  shown_ = life::beyond_all_shown(frontier_, publisher_);
+  if (!is_on_one_machine_) shown_ = shown_.after({0, std::ssize(directory_.log)});
   if (directory_.restart_point) program_ = directory_.restart_point->program;
   if (!project_.stores.empty()) program_ = project_.stores.back().program;
   const job::Kinship kinship =
@@ -66,9 +60,9 @@ bool FakeRun::resume(const life::Values& values) {
     project_.stores.pop_back();
     return false;
   }
-  if (kinship == job::Kinship::ahead)
-    life::recall_changes(book_, directory_.first, values, program_.made());
+  if (kinship == job::Kinship::ahead) life::recall_changes(book_, {}, values, program_.made());
   historian_.start(program_.iteration());
+  directory_.last_save = program_.iteration();
   saved_ = {program_.iteration(), std::ssize(program_.lines())};
   changes_ = life::place_changes(book_, shown_.after(saved_));
   return true;
@@ -102,34 +96,28 @@ void FakeRun::pass_on_writes(std::size_t first) {
     write.file.name = fmt::format("staged-{}", file.stamp);
     project_.outputs.stage[write.file.name] = file;
     shown_ = shown_.after({write.iteration + 1});
-    tell_publisher({write});
+    publisher_.hear({write});
   }
 }
 
-void FakeRun::tell_publisher(const std::vector<job::Output>& writes) {
-  if (!saved_outputs_) return publisher_.hear(writes);
-  for (const job::Output& write : writes) {
-    saved_outputs_->keep(write);
-    saved_outputs_->let_stand(write, frontier_);
-  }
-  publisher_.hear(writes);
-  publisher_.publish(files::Publisher::kAll);
+void FakeRun::publish_saved() {
+  historian_.cover(std::ssize(program_.writes()));
+  publisher_.publish(saved_.iterations);
+  if (!directory_.restart_point) return;
+  std::erase_if(directory_.restart_point->stage,
+                [&](const auto& one) { return !project_.outputs.stage.contains(one.first); });
 }
 
 void FakeRun::save() {
-  const FakeCheckpoint checkpoint{directory_.restarts, directory_.first, program_};
   saved_ = {program_.iteration(), std::ssize(program_.lines())};
-  if (saved_outputs_) {
-    directory_.restart_point = checkpoint;
-    directory_.restart_point->stage = project_.outputs.stage;
-    saved_outputs_->drop();
-    saved_outputs_.emplace(project_, publisher_, frontier_);
-  } else {
-    project_.stores.push_back(checkpoint);
-  }
+  if (is_on_one_machine_)
+    directory_.restart_point = {program_, project_.outputs.stage};
+  else
+    project_.stores.push_back({program_});
+  directory_.last_save = saved_.iterations;
   historian_.save(saved_.iterations);
   project_.setting.between(fmt::format("saves iteration {}", saved_.iterations));
-  if (!is_on_one_machine_) publisher_.publish(saved_.iterations);
+  publish_saved();
 }
 
 void FakeRun::take_new_changes() {
@@ -143,8 +131,6 @@ FakeRun::End FakeRun::end(End how) {
   const std::int64_t iteration = program_.iteration();
   const std::int64_t lasting = how == End::done ? lines_by_iteration_ : saved_.lines;
   if (how != End::stopped) historian_.let_stand(lasting);
-  if (how == End::done && is_on_one_machine_ && life::bring_changes_forward(book_, iteration))
-    how = End::stopped;
   directory_.synced_lines = directory_.log.size();
   const std::int64_t printed = std::ssize(program_.lines());
   if (how != End::stopped && (printed == lasting || printed == std::ssize(directory_.log)))
@@ -158,13 +144,7 @@ FakeRun::End FakeRun::end(End how) {
     return how;
   }
   book_.add(run_, life::Ended{turn_}, Durability::synced);
-  // In half of the jobs a change stands for a mended input.
-  if (saved_outputs_)
-    saved_outputs_->record_end(how == End::failed ? std::optional(iteration) : std::nullopt);
-  else if (how == End::failed)
-    life::publish_after_failure(publisher_, saved_.iterations, project_, frontier_,
-                                /*has_tunables=*/project_.setting.model % 2 == 0);
-  historian_.end_early(program_.writes(), how == End::failed);
+  publisher_.publish(saved_.iterations, files::Publisher::Merging::now);
   return how;
 }
 

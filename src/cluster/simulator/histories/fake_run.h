@@ -23,7 +23,7 @@ class FakeRun {
   void make_due_changes();
   void pass_on_lines();
   void pass_on_writes(std::size_t first);
-  void tell_publisher(const std::vector<job::Output>& writes);
+  void publish_saved();
   void save();
   void take_new_changes();
   End end(End how);
@@ -45,7 +45,6 @@ class FakeRun {
   std::int64_t lines_by_iteration_ = 0;
   FakeFrontier frontier_{directory_, project_.setting.between};
   files::Publisher publisher_{project_, project_};
-  std::optional<life::SavedOutputs> saved_outputs_;  // On one machine.
 };
 
 }  // namespace tessel::simulator

@@ -13,7 +13,12 @@ void Historian::show_line(std::size_t number, std::uint64_t line) {
 }
 
 void Historian::publish(const std::string& path, const FakeFile& next) const {
-  // One that the user has removed is written afresh, by each run from the start.
+  const life::JobState facts = project_.book.state();
+  for (const auto& [dataset, version] : next.datasets)
+    if (facts.outputs != life::JobState::Outputs::waiting && version.number > covered_writes_ &&
+        project_.value_at(path, dataset) != version.value)
+      throw BrokenRule("a write was published before a save covered it");
+  // One that the user has removed is written afresh, by each replay.
   if (!known.results.contains(path) || removed.contains(path) || written_afresh_.contains(path))
     return;
   for (const auto& [dataset, version] : known.results.at(path).datasets) {
@@ -46,8 +51,6 @@ void Historian::succeed(const job::Changes& changes) {
   if (twin.made() != changes) throw BrokenRule("the changes were not made where they are recorded");
   if (!std::ranges::includes(twin.values(), known.values))
     throw BrokenRule("a value was forgotten");
-  if (known.first_trips && twin.trips_of_first_loop() != known.first_trips)
-    throw BrokenRule("a limit was raised in vain");
   if (twin.lines() != project_.directory.log) throw BrokenRule("the log is of another history");
 
   FakeFiles expected;
@@ -64,7 +67,7 @@ void Historian::succeed(const job::Changes& changes) {
       if (is_expected || version.number == 0 || disowned_.contains(version.value)) continue;
       if (!excused_.contains(version.value))
         throw BrokenRule("an output of another history stays, in " + path);
-      if (!is_named(files::to_string(files::Location{path, dataset})))
+      if (project_.all_words.find(to_string(files::Location{path, dataset})) == std::string::npos)
         throw BrokenRule("an output of another history is not named, in " + path);
     }
   }
@@ -76,8 +79,7 @@ void Historian::succeed(const job::Changes& changes) {
 
 std::set<std::uint64_t> Historian::values_of_outputs() const {
   std::set<std::uint64_t> values;
-  for (const FakeFiles* files :
-       {&project_.outputs.files, &project_.outputs.stage, &project_.directory.attic})
+  for (const FakeFiles* files : {&project_.outputs.files, &project_.outputs.stage})
     for (const auto& [path, file] : *files)
       for (const auto& [dataset, version] : file.datasets) values.insert(version.value);
   return values;
@@ -89,27 +91,6 @@ bool Historian::is_named(const std::string& name) const {
          (removed.contains(name) && word.find(" more") != std::string::npos);
 }
 
-void Historian::forget_file(const std::string& path) {
-  known.left_by_failure.erase(path);
-  written_afresh_.insert(path);
-}
-
-void Historian::expect_files_of_failure() const {
-  const FakeFiles& files = project_.outputs.files;
-  for (const auto& [path, file] : known.left_by_failure)
-    for (const auto& [dataset, version] : file.datasets)
-      if (project_.value_at(path, dataset) == 0 ||
-          files.at(path).datasets.at(dataset).number < version.number)
-        throw BrokenRule("a retry took back what it has not made again, in " + path);
-}
-
-void Historian::end_early(const std::vector<FakeProgram::Write>& writes, bool has_failed) {
-  expect_files_of_failure();
-  known.left_by_failure.clear();
-  if (!has_failed || life::has_unapplied_change(project_.book)) return;
-  for (const auto& [write, value] : writes)
-    if (project_.value_at(write.file.path, write.dataset) == value)
-      known.left_by_failure[write.file.path].datasets[write.dataset] = {write.number, value};
-}
+void Historian::forget_file(const std::string& path) { written_afresh_.insert(path); }
 
 }  // namespace tessel::simulator

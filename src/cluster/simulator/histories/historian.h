@@ -19,20 +19,17 @@ class Historian {
   /// The workers start there.
   void start(std::int64_t iteration);
   void save(std::int64_t iteration) { known.saved = iteration; }
+  /// The last save holds so many writes.
+  void cover(std::int64_t writes) { covered_writes_ = writes; }
   /// A change may take back the lines beyond these, as after an end.
   void let_stand(std::size_t lines) { known.lines.resize(std::min(known.lines.size(), lines)); }
   /// A command has ended with status 0.
   void succeed(const job::Changes& changes);
-  /// A run has failed, or has been stopped, after those writes.
-  void end_early(const std::vector<FakeProgram::Write>& writes, bool has_failed);
-  void expect_files_of_failure() const;
   /// The user has removed it.
   void forget_file(const std::string& path);
   /// The job need not know of the outputs that are there now.
   void disown_outputs() { disowned_.merge(values_of_outputs()); }
-  /// They may stay, whichever history they are of, if the job names them at its end.
-  void excuse_outputs() { excused_.merge(values_of_outputs()); }
-  /// So may one that followed a run's last iteration, if the next does not write it again.
+  /// One that followed the last iteration may stay, if a later end names it.
   void excuse(std::uint64_t value) { excused_.insert(value); }
 
   /// What goes back with the job's directory, if that is restored.
@@ -40,11 +37,9 @@ class Historian {
     std::vector<std::uint64_t> lines;  // That were shown, and must stand.
     life::Values values;               // That the job is sure to have been given.
     std::int64_t saved = 0;            // It must not go back beyond this.
-    std::optional<int> first_trips;    // If that limit was changed when the job had finished.
     FakeFiles results;                 // Of the last success, while no change has followed.
     bool is_finished = false;          // No worker has started since that.
     bool has_seen_end = false;         // The same, whatever the user has done since.
-    FakeFiles left_by_failure;         // Of the last run, while no change has followed.
   } known;
   std::set<std::string> removed;  // By the user, before the job had finished. It must name them.
   /// Outputs have been restored in a way that no count shows. A job need then only name those it
@@ -56,6 +51,7 @@ class Historian {
   bool is_named(const std::string& name) const;
 
   const FakeProject& project_;
+  std::int64_t covered_writes_ = 0;
   std::set<std::string> written_afresh_;        // Since the user removed them.
   std::set<std::uint64_t> excused_, disowned_;  // By their values.
 };

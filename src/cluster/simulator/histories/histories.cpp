@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/sealed.h"
 #include "cluster/life/refusal.h"
 #include "cluster/simulator/histories/fake_run.h"
 
@@ -23,6 +22,7 @@ class Story {
       while (chance_.one_in(3)) meddle();
     }
     for (int tries = 0; !give_command({{"fails_at", "-1"}}, /*is_calm=*/true); ++tries) {
+      if (is_at_a_dead_end_) return;
       if (tries == 100) throw BrokenRule("the job did not finish");
     }
   }
@@ -63,10 +63,8 @@ class Story {
     Historian::Knowledge& known = historian_.known;
     for (const auto& [name, value] : life::new_values(values, known.values)) {
       known.values.erase(name);
-      if (name == "first") known.first_trips.reset();
       known.results.clear();
       known.is_finished = false;
-      known.left_by_failure.clear();
     }
   }
 
@@ -74,6 +72,7 @@ class Story {
   bool give_command(const life::Values& values, bool is_calm) {
     note("COMMAND " + life::describe_values(values));
     is_calm_ = is_calm;
+    is_at_a_dead_end_ = false;
     bool is_done = false;
     try {
       is_done = take_up_and_run(values);
@@ -84,7 +83,6 @@ class Story {
       const bool cuts_power = chance_.one_in(2);
       note(cuts_power ? "POWER CUT" : "KILLED");
       if (cuts_power) project_.cut_power();
-      historian_.known.left_by_failure.clear();
     }
     is_calm_ = true;
     // The checkpoint may yet bring back a change to a value that the directory had already.
@@ -96,14 +94,6 @@ class Story {
   bool take_up_and_run(const life::Values& values) {
     const std::optional<life::Course> course = take_up(values);
     if (!course || course == life::Course::show_log) return course.has_value();
-    if (course == life::Course::resume && is_on_one_machine() &&
-        !project_.directory.restart_point) {
-      std::vector<job::Output> standing = project_.directory.standing;
-      std::erase_if(standing, [&](const job::Output& write) { return !project_.holds(write); });
-      files::Publisher(project_, project_).remember_versions();
-      project_.forget_outputs();
-      project_.directory.standing = standing;
-    }
     try {
       return FakeRun(chance_, project_, historian_, [this] {
                return meddle_in_run();
@@ -116,54 +106,60 @@ class Story {
 
   /// Nothing if it is refused. The user then does as the message says.
   std::optional<life::Course> take_up(const life::Values& values) {
+    const Historian::Knowledge known = historian_.known;
     wish(values);
     const life::JobState facts = project_.book.state();
     const job::Changes changes = life::changes_in(project_.book);
     const FakeDirectory before = project_.directory;
     const FakeFiles files = project_.outputs.files;
-    if (facts.finish || facts.repeated || (is_on_one_machine() && !project_.has_restart_point()))
-      expect_rerun(values, changes);
+    const bool ends_a_spent_loop =
+        life::new_values(values, life::latest_values({}, changes)).contains("first");
+    bool puts_model_back = false;
     try {
-      const life::Command command{values, FakeProgram::limits(), is_on_one_machine()};
-      const life::Course course = life::take_up(project_.book, project_, command).course;
-      historian_.expect_files_of_failure();
+      const life::Course course =
+          life::take_up(project_.book, project_, {values, FakeProgram::limits()});
+      if (facts.finish && ends_a_spent_loop) throw BrokenRule("a limit was raised in vain");
       for (const auto& [name, value] : values) historian_.known.values[name] = value;
-      if (facts.finish &&
-          life::new_values(values, life::latest_values(before.first, changes)).contains("first"))
-        historian_.known.first_trips = std::stoi(values.at("first"));
+      if (course == life::Course::repeat_end && life::has_unapplied_change(project_.book)) {
+        // The job has more to compute, so it need only name what its user has taken away.
+        historian_.removed.insert(ever_removed_.begin(), ever_removed_.end());
+        historian_.may_pass_for_the_users |= restored_ != 0;
+      }
       return course;
+    } catch (const life::MissingResults& refusal) {
+      note(fmt::format("REFUSED: {}", refusal.what()));
+      if (!may_lack_results(changes)) throw BrokenRule("a job that could go on was refused");
+      is_at_a_dead_end_ = true;
     } catch (const life::Refusal& refusal) {
       note(fmt::format("REFUSED: {}", refusal.what()));
-      const FakeDirectory& now = project_.directory;
-      if (life::changes_in(project_.book) != changes || now.first != before.first ||
-          now.restarts != before.restarts || now.synced_lines < before.synced_lines)
-        throw BrokenRule("a command that was refused changed the job");
-      // First of all a command publishes what an earlier one could not.
-      if (project_.outputs.files != files && facts.outputs != life::JobState::Outputs::waiting)
-        throw BrokenRule("a command that was refused changed an output");
-      if (now.attics_record && !backups_.empty())
-        remove("out/all.h5");
-      else if (project_.has_first_model())
+      const bool is_too_late = (facts.finish || facts.repeated) && ends_a_spent_loop;
+      is_at_a_dead_end_ = facts.finish && !project_.last_save();
+      if (!is_too_late && !is_at_a_dead_end_ && project_.has_first_model())
         throw BrokenRule("a command was refused for no reason");
+      puts_model_back = !is_too_late && !is_at_a_dead_end_;
+    }
+    historian_.known = known;
+    if (life::changes_in(project_.book) != changes ||
+        project_.directory.synced_lines < before.synced_lines)
+      throw BrokenRule("a command that was refused changed the job");
+    // First of all a command publishes what an earlier one could not.
+    if (project_.outputs.files != files && facts.outputs != life::JobState::Outputs::waiting)
+      throw BrokenRule("a command that was refused changed an output");
+    if (puts_model_back)
       project_.outputs.files[FakeProgram::kModel] =
           project_.make_file("", {0, project_.setting.model});
-      return std::nullopt;
-    }
+    return std::nullopt;
   }
 
-  /// What the manual lets a finished job's command give up.
-  void expect_rerun(life::Values values, const job::Changes& changes) {
-    values = life::new_values(values, life::latest_values(project_.directory.first, changes));
-    for (const job::Change& change : changes)
-      if (!change.applied) values.insert(change.values.begin(), change.values.end());
-    if (values.contains("first") || (is_on_one_machine() && !values.empty())) {
-      historian_.let_stand(0);
-      historian_.excuse_outputs();
-      historian_.known.saved = 0;
-    }
-    if (project_.results(/*are_fresh=*/false).lost == life::LostOutputs::earlier ||
-        !project_.has_lines_of_end())
-      historian_.known.saved = 0;
+  /// Whether a finished job may be unable to make its results again. That takes a write from before
+  /// the last save, which the user has removed or an earlier end has replaced; or a lost save.
+  bool may_lack_results(const job::Changes& changes) {
+    if (restored_ != 0 || !project_.last_save()) return true;
+    return std::ranges::any_of(project_.directory.summary.contents, [&](const job::Output& write) {
+      const std::string& path = write.file.path;
+      return !project_.holds(write) && write.iteration < project_.directory.last_save &&
+             (ever_removed_.contains(path) || (path == "out/latest" && !changes.empty()));
+    });
   }
 
   bool meddle_in_run() {
@@ -172,7 +168,7 @@ class Story {
       const life::Values values = draw_values();
       note("ANOTHER COMMAND " + life::describe_values(values));
       wish(values);
-      life::ask_for(project_.book, project_.directory.first, values);
+      life::ask_for(project_.book, {}, values);
       for (const auto& [name, value] : values) historian_.known.values[name] = value;
     }
     return chance_.one_in(12);
@@ -192,9 +188,7 @@ class Story {
   void lose_checkpoints() {
     std::vector<FakeCheckpoint>& stores = project_.stores;
     stores.erase(stores.begin() + chance_.below(stores.size() + 1), stores.end());
-    // Without its point a job forgets what it has published.
-    if (std::exchange(project_.directory.restart_point, {}))
-      historian_.known.left_by_failure.clear();
+    project_.directory.restart_point.reset();
     historian_.known.saved = 0;
     note(fmt::format("KEEPS ONLY {} CHECKPOINTS", stores.size()));
   }
@@ -223,7 +217,6 @@ class Story {
   void restore(const Backup& backup) {
     const int parts = 1 + chance_.below(7);
     restored_ |= parts;
-    historian_.known.left_by_failure.clear();
     if ((parts & kDirectory) != 0) {
       note(fmt::format("RESTORES THE DIRECTORY of backup {}", &backup - backups_.data()));
       project_.shelf->files() = backup.facts;
@@ -244,11 +237,7 @@ class Story {
     // A count gives away only outputs that are behind, and only in the directory's own past.
     const bool are_parted = ((parts & kDirectory) != 0) != ((parts & kOutputs) != 0);
     const std::vector<std::string>& then = backup.directory.published;
-    std::vector<std::string> now = project_.directory.published;
-    using Record = life::SavedOutputs::Record;
-    const auto record = decode_sealed<Record>(project_.directory.attics_record.value_or(""));
-    if (record && record->save)  // The rest will be taken back.
-      now.resize(std::min<std::size_t>(now.size(), record->save->logged_entries));
+    const std::vector<std::string>& now = project_.directory.published;
     const bool is_behind = !then.empty() && !now.empty() && then.front() == now.front() &&
                            std::ranges::count(then, now.back()) == 0;
     historian_.may_pass_for_the_users |=
@@ -264,6 +253,7 @@ class Story {
   const int odds_ = 8 << chance_.below(6);  // Against a kill at each step.
   const bool has_backups_ = chance_.one_in(2);
   bool is_calm_ = true;
+  bool is_at_a_dead_end_ = false;  // The last command has told its user to start a new job.
   FakeProject project_{
       chance_,
       {.is_on_one_machine = chance_.one_in(2),

@@ -1,0 +1,1 @@
+# A job only moves forward
