@@ -8,7 +8,7 @@ syntax keyword tesselOperator and or not div in of at by where per scan exclusiv
 syntax keyword tesselDeclaration import flush subnormals param tunable let var record direction extern fn region reduction inout
 syntax keyword tesselStatement input output read write from to print assert
 syntax keyword tesselStep state identity accumulate accumulate_run combine finalize
-syntax keyword tesselModifier commutative noncommutative sparse dense border wide
+syntax keyword tesselModifier approximate commutative noncommutative sparse dense border wide
 syntax keyword tesselType bool i32 int f32 f64 c64 c128 string
 syntax keyword tesselConstant true false inf nan pi index
 

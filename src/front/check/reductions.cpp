@@ -39,7 +39,7 @@ class Steps {
   Steps(Context& context, const syntax::Reduction& written)
       : context_(context),
         written_(written),
-        checked_{written.name.text, written.name.span, written.commutative} {}
+        checked_{written.name.text, written.name.span, written.commutative, written.approximate} {}
 
   tree::Reduction check(const CallBinding& binding) {
     receive(binding);

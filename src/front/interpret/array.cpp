@@ -50,14 +50,18 @@ std::string to_string(const Region& region) {
   return format_value(Type::region(region.size()), from_region(region).data());
 }
 
-std::optional<Bytes> Array::read(Index index) const {
+std::optional<std::int64_t> Array::position_read(Index index) const {
   if (border != Border::none && border != Border::constant) {
     const auto bring_inside = border == Border::clamp  ? kernel::clamp_index
                               : border == Border::wrap ? kernel::wrap_index
                                                        : kernel::reflect_index;
     for (std::size_t d = 0; d < region.size(); ++d) index[d] = bring_inside(region[d], index[d]);
   }
-  if (const auto position = position_in(region, index)) {
+  return position_in(region, index);
+}
+
+std::optional<Bytes> Array::read(Index index) const {
+  if (const auto position = position_read(std::move(index))) {
     const std::byte* element = elements.data() + *position * element_bytes;
     return Bytes(element, element + element_bytes);
   }

@@ -34,6 +34,8 @@ struct Array {
 
   /// The element at `index`, or what the border gives there, if anything.
   std::optional<Bytes> read(Index index) const;
+  /// The position of the element that `read` gives, unless that is a constant border or nothing.
+  std::optional<std::int64_t> position_read(Index index) const;
   std::byte* at(std::int64_t position) { return elements.data() + position * element_bytes; }
 };
 

@@ -104,9 +104,11 @@ std::size_t Interpreter::offset_of_part(const Expr& part) {
   const Type& whole = part.operands[0].type;
   if (part.op == Op::field) return offset_of(whole, part.id);
   const std::int64_t place = part.op == Op::axis ? part.id : integer(part.operands[1]);
-  TESSEL_CHECK(0 <= place && place < whole.length, "a subscript was left unchecked");
+  if (place < 0 || place >= whole.length) break_proof(part.span);
   return place * size_of(part.type);
 }
+
+void Interpreter::break_proof(Span) { TESSEL_UNREACHABLE("a subscript was left unchecked"); }
 
 Bytes Interpreter::part_of(const Expr& expr) {
   const Expr* root = &expr;

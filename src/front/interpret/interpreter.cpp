@@ -17,13 +17,15 @@ Outcome run(const tree::Program& program, const Settings& settings, const Printe
   return interpreter.outcome();
 }
 
-Interpreter::Interpreter(const tree::Program& program, const Settings& settings, Printer print)
+Interpreter::Interpreter(const tree::Program& program, const Settings& settings, Printer print,
+                         Externs externs)
     : program_(program), settings_(settings), print_(std::move(print)), frames_(1) {
   for (const tree::Parameter& parameter : program.parameters) {
     const tree::Variable& variable = program.variables[parameter.variable];
     if (auto set = settings.parameters.find(variable.name); set != settings.parameters.end())
       parameters_[parameter.variable] = parse_value(variable.name, variable.type, set->second);
   }
+  if (externs == Externs::not_loaded) return;
   for (const tree::Extern& function : program.externs)
     externs_.push_back(find_extern(program.sources, function));
 }

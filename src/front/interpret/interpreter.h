@@ -24,14 +24,21 @@ struct Reducer {
   Span use;
 };
 
+/// Whether a pass over the reduction's domain reads the variable. That leaves out `at`, which only
+/// picks among the states that a pass leaves.
+bool pass_uses(const tree::Reduce& use, tree::VariableId variable);
+
 class Interpreter {
  public:
-  Interpreter(const tree::Program& program, const Settings& settings, Printer print);
+  enum class Externs { called, not_loaded };
+  Interpreter(const tree::Program& program, const Settings& settings, Printer print,
+              Externs externs = Externs::called);
+  virtual ~Interpreter() = default;
 
   enum class Flow { next, broke, continued, returned };
   Flow execute(const tree::Block& block);
-  Flow execute(const tree::Stmt& stmt);
-  Bytes evaluate(const tree::Expr& expr);
+  virtual Flow execute(const tree::Stmt& stmt);
+  virtual Bytes evaluate(const tree::Expr& expr);
 
   void declare(tree::VariableId variable, Bytes value);
   void replace_inputs() { held_.publish(); }
@@ -44,7 +51,7 @@ class Interpreter {
   Bytes combine(const Reducer& reducer, Bytes left, Bytes right);
   Bytes finalize(const Reducer& reducer, Bytes state);
 
- private:
+ protected:
   /// What one pass over a reduction's domain leaves: a state for each key, for each index of a
   /// scan, or for the empty index of a fold.
   using States = std::map<Index, Bytes>;
@@ -81,6 +88,8 @@ class Interpreter {
   Index integers(const std::vector<tree::Expr>& exprs);
   std::byte* locate(const tree::Expr& expr);
   std::size_t offset_of_part(const tree::Expr& part);
+  /// A subscript is out of range although the checker has proved that it cannot be.
+  virtual void break_proof(Span span);
   Bytes part_of(const tree::Expr& expr);
   Bytes assemble(const tree::Expr& expr);
   Bytes arithmetic(const tree::Expr& expr);

@@ -3,293 +3,277 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/errors.h"
 #include "base/large_stack.h"
 #include "base/types/subnormals.h"
-#include "base/types/values.h"
 #include "front/interpret/reducers.h"
-#include "front/interpret/samples.h"
+#include "front/tree/walk.h"
 
 namespace tessel::interpret {
 namespace {
 
-/// A value for each of a reduction's inputs, the index included.
-using Element = std::vector<Bytes>;
-using Elements = std::vector<Element>;
+using Kind = Trials::Outcome::Kind;
 
-/// Two ways to a state, each with its description, that must give the same result.
-struct Claim {
-  std::string one_way;
-  Bytes one;
-  std::string other_way;
-  Bytes other;
+// Work for all of a program's reductions together, and rounds of all the laws for each family.
+constexpr std::int64_t kWorkToSuspect = 3'000'000, kWorkForOwn = 1'500'000;
+constexpr std::int64_t kWorkToConvict = 6'000'000, kWorkWhenAsked = 8'000'000;
+constexpr int kRoundsToSuspect = 16, kRoundsToConvict = 32, kRoundsWhenAsked = 32;
+
+struct Breach {
+  Law law;
+  std::int64_t length;
+  Diagnostic counter_example;
 };
 
-/// Makes random claims of each law about one reduction.
-class Trials {
+/// What the trials on one kind of elements have shown.
+struct Evidence {
+  void add(Trials& trials, Law law, const Elements& elements) {
+    Trials::Outcome outcome = trials.attempt(law, elements, first_result);
+    ++tried;
+    kept += outcome.kind == Kind::kept;
+    varied |= outcome.varied;
+    if (outcome.kind == Kind::broken)
+      breach = {law, std::ssize(elements), std::move(outcome.counter_example)};
+  }
+
+  int tried = 0, kept = 0;
+  std::uint64_t varied = 0;  // Of the result's fields. A law holds trivially for one that does not.
+  Bytes first_result;
+  std::optional<Breach> breach;
+};
+
+/// The evidence about one reduction.
+class Case {
  public:
-  Trials(const tree::Program& program, Interpreter& interpreter, const Reducer& reducer)
-      : program_(program), interpreter_(interpreter), reducer_(reducer), steps_(reducer.steps) {}
-
-  /// Later trials have longer and more varied inputs, so the first to fail is a small one.
-  void start(int trial) {
-    longest_ = trial < 60 ? 1 + trial / 20 : trial % 10 == 0 ? 40 : 6;
-    variety_ = trial < 10 ? 0 : trial < 40 ? trial % 2 : trial % (Sampler::kMostVariety + 1);
-    next_index_ = trial < 60 ? 0 : sampler_.below(10);
-    drawn_.clear();
+  /// Goes on until the rounds or the interpreter's work are used up.
+  void try_made_up(Trials& trials, const tree::Reduction& steps, int rounds) try {
+    for (; round_ < rounds; ++round_)
+      for (const Law law : laws_of(steps))
+        for (int family = 0; family < kFamilies; ++family) {
+          if (families_[family].breach) continue;
+          // Slow steps get few rounds, so even the first has elements enough to show most faults.
+          const std::int64_t length = trials.length_for(law, round_) + (family % 3) * 2;
+          families_[family].add(trials, law, trials.make_up(Family(family), length));
+        }
+  } catch (const Unknown&) {
+    return;
   }
 
-  /// The parts of the latest claim.
-  const std::string& inputs() const { return inputs_; }
-
-  /// Whether the reduction takes the latest claim's elements at all: no bin is out of range, say.
-  bool takes_its_inputs() try {
-    interpreter_.finalize(reducer_, fold(drawn_));
-    return true;
-  } catch (const UserError&) {
-    return false;
+  /// Most trials are like those that failed on made-up elements.
+  void try_own(Metered& interpreter, const Reducer& reducer, const Stretches& stretches) try {
+    // Elements that lie close together may hide a fault, until millions of them add it up.
+    Trials trials(interpreter, reducer,
+                  may_have_precondition() ? Trials::Tolerance::usual : Trials::Tolerance::none);
+    const std::vector<Law> laws = laws_of(reducer.steps);
+    std::vector<const Elements*> stretch_of;  // Each element.
+    for (const Elements& stretch : stretches)
+      stretch_of.insert(stretch_of.end(), stretch.size(), &stretch);
+    for (int trial = 0; trial < 200 + 4 * std::ssize(stretch_of) && !own_.breach; ++trial) {
+      const std::optional<Breach>& model = families_[trial % kFamilies].breach;
+      const bool copies = model && trial % 4 != 3;
+      const Law law = copies ? model->law : laws[trials.below(std::ssize(laws))];
+      const std::int64_t length = copies ? model->length + trials.below(model->length + 1)
+                                         : trials.length_for(law, int(trials.below(16)));
+      const Elements& stretch = *stretch_of[trials.below(std::ssize(stretch_of))];
+      const bool seeks_ties =
+          (law == Law::commutativity || law == Law::shuffling) && trials.below(2);
+      own_.add(trials, law,
+               seeks_ties ? ties(trials, stretch, length) : window(trials, stretch, length));
+    }
+  } catch (const Unknown&) {
+    return;
   }
 
-  Claim identity() {
-    const Elements a = draw();
-    const bool on_left = sampler_.below(2);
-    inputs_ = "a = " + show(a);
-    return {"a", fold(a), on_left ? "combine(identity, a)" : "combine(a, identity)",
-            on_left ? combine(fold({}), fold(a)) : combine(fold(a), fold({}))};
+  bool is_suspect() const {
+    return smallest_breach() || std::ranges::none_of(families_, &Evidence::kept);
   }
 
-  Claim associativity() {
-    const Elements a = draw(), b = draw(), c = draw();
-    inputs_ = fmt::format("a = {}, b = {}, c = {}", show(a), show(b), show(c));
-    return {"combine(combine(a, b), c)", combine(combine(fold(a), fold(b)), fold(c)),
-            "combine(a, combine(b, c))", combine(fold(a), combine(fold(b), fold(c)))};
+  enum class Finding { lawful, doubtful, lawless };
+  Finding finding(bool has_seen_all) const {
+    if (own_.breach) return Finding::lawless;
+    if (!smallest_breach() || has_seen_all) return Finding::lawful;
+    if (may_have_precondition()) return own_.varied != 0 ? Finding::lawful : Finding::doubtful;
+    return own_.varied != 0 ? Finding::doubtful : Finding::lawless;
   }
 
-  Claim agreement() {
-    const Elements a = draw(), b = draw();
-    inputs_ = fmt::format("a = {}, b = {}", show(a), show(b));
-    return {"accumulating a and then b", fold(b, fold(a)), "combine(a, b)",
-            combine(fold(a), fold(b))};
-  }
-
-  /// Tiles' states are combined in a tree, and a scan goes on accumulating from the result.
-  Claim empty_parts() {
-    // Which parts have elements. A large state gets few trials, so the likeliest come first.
-    static constexpr std::string_view kPatterns[] = {"c",  "a",  "d",  "b", "ac",
-                                                     "ad", "cd", "bd", ""};
-    const std::string_view pattern = kPatterns[empty_trials_++ % std::size(kPatterns)];
-    auto part = [&](char name) { return pattern.find(name) == pattern.npos ? Elements() : draw(); };
-    const Elements a = part('a'), b = part('b'), c = part('c'), d = part('d');
-    inputs_ = fmt::format("a = {}, b = {}, c = {}, d = {}", show(a), show(b), show(c), show(d));
-    const bool leftwards = pattern == "c" || (pattern != "a" && sampler_.below(2));
-    return {"accumulating them in turn", fold(drawn_),
-            leftwards ? "accumulating d after combine(combine(a, b), c)"
-                      : "accumulating d after combine(a, combine(b, c))",
-            fold(d, leftwards ? combine(combine(fold(a), fold(b)), fold(c))
-                              : combine(fold(a), combine(fold(b), fold(c))))};
-  }
-
-  /// The parts are interleaved, as those of a tile's lanes and of a grid's tiles are.
-  Claim commutativity() {
-    Elements all = draw(), a, b;
-    std::ranges::move(draw(), std::back_inserter(all));
-    for (const Element& element : all) (sampler_.below(2) ? a : b).push_back(element);
-    inputs_ = fmt::format("a = {}, b = {}", show(a), show(b));
-    return {"accumulating " + show(all), fold(all), "combine(a, b)", combine(fold(a), fold(b))};
-  }
-
-  /// A tile takes them as they are stored, which for a sparse array may be column by column.
-  Claim shuffled() {
-    Elements all = draw(), mixed;
-    std::ranges::move(draw(), std::back_inserter(all));
-    for (const Element& element : all)
-      mixed.insert(mixed.begin() + sampler_.below(mixed.size() + 1), element);
-    inputs_ = show(all);
-    return {"accumulating them in turn", fold(all), "accumulating " + show(mixed), fold(mixed)};
-  }
-
-  Claim run() {
-    const Elements before = sampler_.below(2) ? draw() : Elements();
-    Elements run(1 + sampler_.below(longest_), draw_values());
-    for (Element& element : run) add_index(element);
-    drawn_.insert(drawn_.end(), run.begin(), run.end());
-    const Elements after = sampler_.below(2) ? draw() : Elements();
-    inputs_ = fmt::format("the run {}, between {} and {}", show(run), show(before), show(after));
-    return {"accumulate", fold(after, fold(run, fold(before))), "accumulate_run",
-            fold(after, interpreter_.accumulate_run(reducer_, fold(before), run[0], run.size()))};
+  Diagnostic counter_example() const {
+    Diagnostic shown = (own_.breach ? *own_.breach : *smallest_breach()).counter_example;
+    shown.notes.emplace_back(
+        own_.breach
+            ? "those are elements that this job would give it"
+            : "those elements are made up; if it never gets such, `assert` that in `accumulate`");
+    shown.notes.emplace_back("only a sketch that is declared `approximate` may break the laws");
+    return shown;
   }
 
  private:
-  std::size_t value_count() const { return steps_.inputs.size() - steps_.sees_index; }
-  const Type& input_type(std::size_t i) const { return program_.variables[steps_.inputs[i]].type; }
-
-  Element draw_values() {
-    Element element;
-    for (std::size_t i = 0; i < value_count(); ++i)
-      element.push_back(sampler_.value(input_type(i), variety_));
-    return element;
+  static Elements window(Trials& trials, const Elements& stretch, std::int64_t length) {
+    length = std::min(length, std::ssize(stretch));
+    const auto first = stretch.begin() + trials.below(std::ssize(stretch) - length + 1);
+    return {first, first + length};
   }
 
-  void add_index(Element& element) {
-    if (steps_.sees_index) element.push_back(to_bytes(next_index_++));
+  /// Some whose first input equals that of one of them, if there are such.
+  static Elements ties(Trials& trials, const Elements& stretch, std::int64_t length) {
+    const Element& one = stretch[trials.below(std::ssize(stretch))];
+    Elements equal;
+    for (auto at = stretch.begin(); at != stretch.end() && std::ssize(equal) < length; ++at)
+      if (!one.empty() && (*at)[0] == one[0]) equal.push_back(*at);
+    return equal.size() > 1 ? equal : window(trials, stretch, length);
   }
 
-  Elements draw() {
-    Elements elements(1 + sampler_.below(longest_));
-    for (Element& element : elements) add_index(element = draw_values());
-    drawn_.insert(drawn_.end(), elements.begin(), elements.end());
-    return elements;
+  const Breach* smallest_breach() const {
+    const Breach* smallest = nullptr;
+    for (const Evidence& family : families_)
+      if (family.breach && (!smallest || family.breach->length < smallest->length))
+        smallest = &*family.breach;
+    return smallest;
   }
 
-  Bytes fold(const Elements& elements) { return fold(elements, interpreter_.identity(reducer_)); }
-  Bytes fold(const Elements& elements, Bytes state) {
-    for (const Element& element : elements)
-      state = interpreter_.accumulate(reducer_, std::move(state), element);
-    return state;
-  }
-  Bytes combine(Bytes left, Bytes right) {
-    return interpreter_.combine(reducer_, std::move(left), std::move(right));
-  }
-
-  std::string show(const Elements& elements) const {
-    std::vector<std::string> shown;
-    for (const Element& element : elements) {
-      std::vector<std::string> values;
-      for (std::size_t i = 0; i < value_count(); ++i)
-        values.push_back(format_value(input_type(i), element[i].data()));
-      shown.push_back(values.size() == 1 ? values[0]
-                                         : fmt::format("({})", fmt::join(values, ", ")));
-      if (steps_.sees_index)
-        shown.back() += " at " + format_value(Type::integer(), element.back().data());
-    }
-    return fmt::format("[{}]", fmt::join(shown, ", "));
+  /// Whether some family keeps the laws while it exercises all of the result, or is untried.
+  bool may_have_precondition() const {
+    std::uint64_t all = 0;
+    for (const Evidence& family : families_) all |= family.varied;
+    return std::ranges::any_of(families_, [&](const Evidence& family) {
+      return !family.breach && (family.tried < 2 || (family.varied == all && all != 0));
+    });
   }
 
-  const tree::Program& program_;
-  Interpreter& interpreter_;
-  const Reducer& reducer_;
-  const tree::Reduction& steps_;
-  Sampler sampler_;
-  int longest_ = 1, variety_ = 0;
-  std::int64_t next_index_ = 0;
-  std::size_t empty_trials_ = 0;
-  Elements drawn_;  // All of this trial's, in order.
-  std::string inputs_;
+  int round_ = 0;
+  std::array<Evidence, kFamilies> families_;
+  Evidence own_;
 };
 
-struct Law {
-  Claim (Trials::*claim)();
-  const char *code, *breach, *help;
-};
-
-std::vector<Law> laws_of(const tree::Reduction& steps) {
-  std::vector<Law> laws = {
-      {&Trials::identity, "law-identity", "its identity changes what it is combined with",
-       "`identity` is the state of no elements, which is what an empty tile contributes"},
-      {&Trials::associativity, "law-associative", "its `combine` is not associative",
-       "keep totals and counts in the state, and leave dividing and subtracting to `finalize`"},
-      {&Trials::agreement, "law-accumulate", "its `combine` disagrees with its `accumulate`",
-       "`combine` must give the state of this part's elements followed by those of the right"}};
-  if (steps.commutative) {
-    laws.push_back({&Trials::commutativity, "law-commutative",
-                    "it is declared `commutative`, but the order of its elements matters",
-                    "declare it `noncommutative`, or if only ties differ, break them by `index`"});
-    laws.push_back(
-        {&Trials::shuffled, "law-commutative",
-         "it is declared `commutative`, but its `accumulate` needs the elements in order",
-         "declare it `noncommutative`, or break ties by `index` in `accumulate` too"});
-  }
-  if (steps.accumulate_run)
-    laws.push_back({&Trials::run, "law-run", "its `accumulate_run` disagrees with its `accumulate`",
-                    "`accumulate_run` must do what `accumulate` would, once for each element"});
-  laws.push_back(
-      {&Trials::empty_parts, "law-identity", "it goes wrong when parts are empty",
-       "either side of `combine` may have no elements, and so may both; do not divide by "
-       "their count"});
-  return laws;
-}
-
-std::string shorten(std::string text) {
-  constexpr std::size_t kLongest = 200;
-  return text.size() > kLongest ? text.substr(0, kLongest) + " ..." : text;
-}
-
-struct Verdict {
-  int passed = 0;
-  std::string counter_example;
-  std::string refusal;  // The last error that a made-up input caused.
-};
-
-Verdict try_law(const tree::Program& program, Interpreter& interpreter, const Reducer& reducer,
-                const Law& law) {
-  const tree::Reduction& steps = reducer.steps;
-  const Type& state = program.variables[steps.state].type;
-  const double tolerance = std::max(tolerance_for(state), tolerance_for(steps.result));
-  const int count = std::clamp<int>(1'000'000 / size_of(state), 4, 300);
-  Trials trials(program, interpreter, reducer);
-  Verdict verdict;
-  auto refute = [&](std::vector<std::string> notes) {
-    notes.insert(notes.begin(), "take " + trials.inputs());
-    verdict.counter_example =
-        render(program.sources, {.code = law.code,
-                                 .message = fmt::format("in `{}`, {}", steps.name, law.breach),
-                                 .labels = {{steps.span}},
-                                 .notes = std::move(notes),
-                                 .help = law.help});
+Verdict judge(const tree::Program& program, const Settings& settings, Inputs inputs) {
+  const std::set<tree::ReductionId> all = reductions_to_try(program);
+  Metered interpreter(program, settings, Interpreter::Externs::not_loaded);
+  const std::vector<Reducer> reducers = prepare_reducers(program, settings, interpreter);
+  std::map<tree::ReductionId, Case> cases;
+  const auto try_made_up = [&](tree::ReductionId id, std::int64_t work, int rounds) {
+    Trials trials(interpreter, reducers[id.value]);
+    interpreter.allow(work);
+    cases[id].try_made_up(trials, program.reductions[id], rounds);
   };
-  for (int trial = 0; trial < count && verdict.counter_example.empty(); ++trial) try {
-      trials.start(trial * 300 / count);
-      const Claim claim = (trials.*law.claim)();
-      const Bytes one = interpreter.finalize(reducer, claim.one);
-      const Bytes other = interpreter.finalize(reducer, claim.other);
-      if (nearly_equal(steps.result, one.data(), other.data(), tolerance)) {
-        ++verdict.passed;
-        continue;
-      }
-      const auto show = [&](const Bytes& x) {
-        return shorten(format_value(steps.result, x.data()));
-      };
-      refute({claim.one_way + " gives " + show(one), claim.other_way + " gives " + show(other)});
-    } catch (const UserError& error) {
-      if (!trials.takes_its_inputs()) {
-        verdict.refusal = error.what();
-        continue;
-      }
-      refute({"accumulating them in turn works, but in parts it fails with the next error"});
-      verdict.counter_example += error.what();
-    }
+
+  std::set<tree::ReductionId> suspects;
+  for (const tree::ReductionId id : all) {
+    try_made_up(id, kWorkToSuspect / std::ssize(all), kRoundsToSuspect);
+    if (cases[id].is_suspect()) suspects.insert(id);
+  }
+  if (suspects.empty()) return {};
+
+  std::map<tree::ReductionId, std::int64_t> work;
+  for (const tree::ReductionId id : suspects) work[id] = kWorkForOwn / std::ssize(suspects);
+  const Rehearsed rehearsed = rehearse(
+      program, settings, inputs, suspects,
+      [&](Metered& stage, tree::ReductionId id, const Reducer& reducer, const Stretches& own) {
+        const std::int64_t given = work[id] / 3;
+        stage.allow(given);
+        cases[id].try_own(stage, reducer, own);
+        work[id] -= given - std::max<std::int64_t>(stage.left(), 0);
+      });
+
+  Verdict verdict{.files = rehearsed.files, .is_lasting = !rehearsed.lacks_file};
+  std::set<Span> refused, doubted;  // A generic reduction has an instance for each type.
+  for (const tree::ReductionId id : suspects) {
+    const tree::Reduction& steps = program.reductions[id];
+    const auto finding = [&] { return cases[id].finding(rehearsed.is_whole); };
+    // Before a family is taken for the reduction's precondition, it gets more trials.
+    if (finding() == Case::Finding::doubtful)
+      try_made_up(id, kWorkToConvict / std::ssize(suspects), kRoundsToConvict);
+    if (finding() == Case::Finding::lawless && refused.insert(steps.span).second)
+      verdict.refusal += render(program.sources, cases[id].counter_example());
+    if (finding() == Case::Finding::doubtful && doubted.insert(steps.span).second)
+      verdict.warning += fmt::format(
+          "tessel: the reduction `{}` breaks its laws on some inputs, and not all of this job's "
+          "could be tried. `tessel check --laws` shows what must not occur\n",
+          steps.name);
+  }
   return verdict;
 }
 
-std::string try_all_laws(const tree::Program& program, const Settings& settings) {
-  Interpreter interpreter(program, settings, [](std::string_view) {});
-  std::string report, mistakes;
-  for (const Reducer& reducer : prepare_reducers(program, settings, interpreter)) {
-    int passed = 0;
-    std::string refusal;
-    const std::size_t earlier_mistakes = mistakes.size();
-    for (const Law& law : laws_of(reducer.steps)) {
-      // Whatever breaks another law may show in these too, where it is harder to see.
-      const bool is_extra = law.claim == &Trials::empty_parts || law.claim == &Trials::shuffled;
-      if (is_extra && mistakes.size() > earlier_mistakes) continue;
-      const Verdict verdict = try_law(program, interpreter, reducer, law);
-      if (!verdict.counter_example.empty()) mistakes += verdict.counter_example;
-      if (verdict.passed == 0) refusal = verdict.refusal;
-      passed += verdict.passed;
+struct Report {
+  int kept = 0;
+  std::string mistakes;
+  std::string refusal;  // The last error that a made-up input caused.
+};
+
+void try_when_asked(Metered& interpreter, const Reducer& reducer, Law law, Report& report) try {
+  Trials trials(interpreter, reducer);
+  interpreter.allow(kWorkWhenAsked);
+  Bytes earlier;
+  for (int round = 0; round < kRoundsWhenAsked; ++round)
+    for (int family = 0; family < kFamilies; ++family) {
+      const Elements elements = trials.make_up(Family(family), trials.length_for(law, round));
+      const Trials::Outcome outcome = trials.attempt(law, elements, earlier);
+      if (outcome.kind == Kind::kept) {
+        ++report.kept;
+      } else if (outcome.kind == Kind::refused) {
+        report.refusal = outcome.error;
+      } else {
+        report.mistakes +=
+            render(interpreter.program().sources, outcome.counter_example) + outcome.error;
+        return;
+      }
     }
-    const char* whose = program.sources[reducer.steps.span.file].library ? "the library's " : "";
-    report +=
-        refusal.empty()
-            ? fmt::format("{}`{}` kept its laws in {} trials\n", whose, reducer.steps.name, passed)
-            : fmt::format("`{}` could not be tried: every made-up input failed, as in\n{}",
-                          reducer.steps.name, refusal);
+} catch (const Unknown&) {
+  return;
+}
+
+std::string try_all_laws(const tree::Program& program, const Settings& settings) {
+  Metered interpreter(program, settings, Interpreter::Externs::called);
+  std::string lines, mistakes;
+  for (const Reducer& reducer : prepare_reducers(program, settings, interpreter)) {
+    const tree::Reduction& steps = reducer.steps;
+    if (steps.approximate) {
+      lines += fmt::format("`{}` is approximate, and was not tried\n", steps.name);
+      continue;
+    }
+    Report report;
+    for (const Law law : laws_of(steps)) {
+      // Whatever breaks another law may show in these too, where it is harder to see.
+      const bool is_extra = law == Law::empty_parts || law == Law::shuffling;
+      if (!is_extra || report.mistakes.empty()) try_when_asked(interpreter, reducer, law, report);
+    }
+    mistakes += report.mistakes;
+    const char* whose = program.sources[steps.span.file].library ? "the library's " : "";
+    if (report.kept > 0)
+      lines += fmt::format("{}`{}` kept its laws in {} trials\n", whose, steps.name, report.kept);
+    else if (report.refusal.empty())
+      lines += fmt::format("`{}` could not be tried: its steps take too long\n", steps.name);
+    else
+      lines += fmt::format("`{}` could not be tried: every made-up input failed, as in\n{}",
+                           steps.name, report.refusal);
   }
   if (!mistakes.empty()) throw UserError(mistakes);
-  return report.empty() ? "the program has no reductions\n" : report;
+  return lines.empty() ? "the program has no reductions\n" : lines;
 }
 
 }  // namespace
+
+std::set<tree::ReductionId> reductions_to_try(const tree::Program& program) {
+  std::set<tree::ReductionId> used;
+  tree::for_each_body(program, [&](const tree::Block& body) {
+    any_expr(body, [&](const tree::Expr& expr) {
+      for (const tree::Reduce& use : expr.reduce) used.insert(use.reduction);
+      return false;
+    });
+  });
+  std::erase_if(used, [&](tree::ReductionId id) {
+    const tree::Reduction& steps = program.reductions[id];
+    return steps.approximate || program.sources[steps.span.file].library;
+  });
+  return used;
+}
+
+Verdict judge_laws(const tree::Program& program, const Settings& settings, Inputs inputs) {
+  const SubnormalMode mode(program.subnormals);
+  Verdict verdict;
+  on_large_stack([&] { verdict = judge(program, settings, inputs); });
+  return verdict;
+}
 
 std::string check_laws(const tree::Program& program, const Settings& settings) {
   const SubnormalMode mode(program.subnormals);

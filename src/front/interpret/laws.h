@@ -1,27 +1,45 @@
-// `tessel check --laws`: tries, on random inputs, the laws that let Tessel cut a reduction up.
+// Tries the laws that let Tessel cut a reduction up; trials.h lists them. The same program and
+// inputs always get the same trials.
+//
+// Made-up elements find nearly every fault, but also fault a reduction whose inputs have a
+// precondition. So before a job they only raise a suspicion, and the job's own elements decide:
+//
+//                                             The job's own elements
+//     Made-up elements keep the laws     break them    keep them    cannot be had
+//     in every family                    (not tried)   runs         runs
+//     in some family                     refused       runs         runs, with a warning
+//     in none                            refused       runs (*)     refused
+//
+// (*) With a warning, unless all of them were seen. Elements count as keeping the laws only if
+// their results vary: a count of sign changes is right for positive numbers, whatever its
+// `combine`.
+//
+// journal/laws-by-default.md has the other designs, and what each misses.
 #pragma once
 
 #include <string>
 
-#include "front/interpret/interpret.h"
+#include "front/interpret/rehearsal.h"
 
 namespace tessel::interpret {
 
-/// For each reduction of `program`, tries that
-///  - combining with the identity, on either side, changes nothing;
-///  - combine is associative;
-///  - combining two parts gives what accumulating them in turn does;
-///  - all that holds when several parts are empty, as tiles and lanes often are;
-///  - accumulate_run gives what repeated accumulation does;
-///  - order does not matter, if it is declared `commutative`.
-///
-/// An error breaks a law too, unless accumulating the same elements in order also fails.
-/// States are compared by what `finalize` makes of them, floats to rounding. Parameters have the
-/// values that the program gives them where those are known without running it, and are otherwise
-/// made up. The same program always gets the same trials.
-///
-/// Returns a line for each reduction. Throws a UserError with a small counter-example to each law
-/// that is broken.
+/// Those that a job must try: the user's own that it may cut up, unless they are `approximate`.
+std::set<tree::ReductionId> reductions_to_try(const tree::Program& program);
+
+struct Verdict {
+  std::string refusal, warning;
+  /// Apart from these files, it follows from the program and the settings, if it is `lasting`.
+  std::vector<std::string> files;
+  bool is_lasting = true;
+};
+
+/// An error in a step is no reason to refuse, since the job would report it. A reduction that calls
+/// an extern function is not tried.
+Verdict judge_laws(const tree::Program& program, const Settings& settings, Inputs inputs);
+
+/// `tessel check --laws`: every reduction must keep its laws on all made-up elements that it takes,
+/// and must not fail only when they come in parts. Returns a line for each reduction, or throws a
+/// UserError with a small counter-example to each law that is broken.
 std::string check_laws(const tree::Program& program, const Settings& settings = {});
 
 }  // namespace tessel::interpret

@@ -15,6 +15,7 @@ using tree::Expr, tree::Op;
 using Uses = std::map<tree::ReductionId, const tree::Reduce*>;
 
 constexpr std::int64_t kMadeUp = 3;
+constexpr std::int64_t kWorkForValue = 100'000;
 
 constexpr std::int64_t kUnsetParameter = 16;  // As the checker takes it, for small arrays' lengths.
 
@@ -23,14 +24,16 @@ constexpr std::int64_t kUnsetParameter = 16;  // As the checker takes it, for sm
 /// computed.
 class MainsVariables {
  public:
-  MainsVariables(const tree::Program& program, const Settings& settings, Interpreter& interpreter)
+  MainsVariables(const tree::Program& program, const Settings& settings, Metered& interpreter)
       : program_(program), interpreter_(interpreter) {
-    for (tree::VariableId id : program.variables.ids())
-      interpreter.declare(id, filled_with(program.variables[id].type, kMadeUp));
     find_unknown();
+    for (tree::VariableId id : program.variables.ids())
+      if (declared_.contains(id) || unknown_.contains(id))
+        interpreter.declare(id, filled_with(program.variables[id].type, kMadeUp));
     for (const tree::Stmt& stmt : program.main) {
       const auto* declare = std::get_if<tree::Declare>(&stmt.node);
       if (!declare) continue;
+      interpreter.allow(Metered::kUnlimited);
       const std::string& name = program.variables[declare->variable].name;
       if (is_parameter(*declare) && settings.parameters.contains(name))
         interpreter.execute(stmt);
@@ -44,8 +47,11 @@ class MainsVariables {
     std::set<tree::FunctionId> seen;
     if (find_expr(expr, [&](const Expr& part) { return is_unknown(part, seen); }))
       return std::nullopt;
+    interpreter_.allow(kWorkForValue);
     return interpreter_.evaluate(expr);
   } catch (const UserError&) {
+    return std::nullopt;
+  } catch (const Unknown&) {
     return std::nullopt;
   }
 
@@ -72,9 +78,8 @@ class MainsVariables {
         unknown_.insert(*call->result);
     }
     tree::for_each_node<tree::Assign>(program_, [&](const tree::Assign& assign, Span) {
-      const Expr* root = &assign.target;
-      while (root->op != Op::variable) root = &root->operands[0];
-      if (declared_.contains(tree::VariableId(root->id))) unknown_.emplace(root->id);
+      const tree::VariableId target(whole_of(assign.target).id);
+      if (declared_.contains(target)) unknown_.insert(target);
     });
   }
 
@@ -113,6 +118,7 @@ class MainsVariables {
     for (Expr& operand : flat.operands)
       operand = {.type = operand.type, .value = possible_value(operand)};
     try {
+      interpreter_.allow(Metered::kUnlimited);  // It is one operation.
       return interpreter_.evaluate(flat);
     } catch (const UserError&) {
       return expr.op == Op::within ? flat.operands[1].value : filled_with(expr.type, kMadeUp);
@@ -120,7 +126,7 @@ class MainsVariables {
   }
 
   const tree::Program& program_;
-  Interpreter& interpreter_;
+  Metered& interpreter_;
   std::set<tree::VariableId> declared_;  // At the top level.
   std::set<tree::VariableId> unknown_;
 };
@@ -128,7 +134,7 @@ class MainsVariables {
 }  // namespace
 
 std::vector<Reducer> prepare_reducers(const tree::Program& program, const Settings& settings,
-                                      Interpreter& interpreter) {
+                                      Metered& interpreter) {
   MainsVariables variables(program, settings, interpreter);
   Uses uses;
   tree::for_each_body(program, [&](const tree::Block& body) {

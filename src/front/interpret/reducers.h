@@ -1,6 +1,6 @@
 #pragma once
 
-#include "front/interpret/interpreter.h"
+#include "front/interpret/metered.h"
 
 namespace tessel::interpret {
 
@@ -10,6 +10,6 @@ namespace tessel::interpret {
 /// reductions' parameters get their real values if no array and no `var` is needed for that.
 /// Otherwise they are computed from small positive numbers in place of what is not known.
 std::vector<Reducer> prepare_reducers(const tree::Program& program, const Settings& settings,
-                                      Interpreter& interpreter);
+                                      Metered& interpreter);
 
 }  // namespace tessel::interpret

@@ -13,13 +13,6 @@ namespace {
 using tree::Expr;
 using Form = tree::Reduce::Form;
 
-bool uses(const std::vector<Expr>& exprs, tree::VariableId variable);
-
-/// Leaves out `at`, which only picks among the states that a pass leaves.
-bool pass_uses(const tree::Reduce& use, tree::VariableId variable) {
-  return uses(use.inputs, variable) || uses(use.domain.mask, variable) || uses(use.keys, variable);
-}
-
 bool uses(const std::vector<Expr>& exprs, tree::VariableId variable) {
   return std::ranges::any_of(exprs, [&](const Expr& expr) {
     if (expr.op == tree::Op::variable) return expr.id == variable.value;
@@ -35,6 +28,10 @@ bool fills_statement(const Expr& expr) {
 }
 
 }  // namespace
+
+bool pass_uses(const tree::Reduce& use, tree::VariableId variable) {
+  return uses(use.inputs, variable) || uses(use.domain.mask, variable) || uses(use.keys, variable);
+}
 
 void Interpreter::for_each_index(const tree::Domain& domain,
                                  const std::function<void(const Index&)>& visit) {

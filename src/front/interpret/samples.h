@@ -1,21 +1,37 @@
-// Made-up values of any type, and their comparison to rounding.
+// Made-up values of any type, and the numbers inside a value.
 #pragma once
 
 #include <cstdint>
+#include <span>
+#include <vector>
 
 #include "base/types/type.h"
 
 namespace tessel::interpret {
+
+/// Kinds of made-up elements. Each meets some precondition that a reduction may have. The numbers
+/// have few bits, so that their sums are exact.
+enum class Family {
+  few,        // 0, 1 and 2
+  counts,     // 1 to 6
+  whole,      // -4 to 8
+  fractions,  // Between 0 and 1. In this and the next four, no two are equal and none is zero.
+  positive,
+  negative,
+  mixed,
+  rising,
+  wide,  // Of either sign, from a thousandth to 30,000
+};
+constexpr int kFamilies = int(Family::wide) + 1;
 
 class Sampler {
  public:
   /// In 0..count.
   std::int64_t below(std::int64_t count);
 
-  /// Numbers are 0 to 2 at a `variety` of 0. As it grows to kMostVariety they come to be larger,
-  /// negative and fractional. They stay few enough to tie, and are never NaN or infinite.
-  Bytes value(const Type& type, int variety);
-  static constexpr int kMostVariety = 3;
+  /// `count` values of a type, in a row. Some of the wide family are taken from `marks`.
+  std::vector<Bytes> values(const Type& type, Family family, std::int64_t count,
+                            std::span<const double> marks);
 
  private:
   std::int64_t drawn_ = 0;
@@ -24,10 +40,17 @@ class Sampler {
 /// A value in which every number is `number`, and every range 0..number.
 Bytes filled_with(const Type& type, std::int64_t number);
 
-/// The relative error that rounding may cause in a short sum of the least precise part of `type`.
-double tolerance_for(const Type& type);
+/// A bool, an integer, a float, a range or a string inside a value.
+struct Leaf {
+  Type::Kind kind;
+  std::uint32_t offset, bytes;
+  std::uint32_t
+      field;  // Counts the fields of tuples. All of a small array's elements share theirs.
 
-/// Floats within `tolerance` of the larger of themselves and 1, or both NaN; all else equal.
-bool nearly_equal(const Type& type, const std::byte* x, const std::byte* y, double tolerance);
+  bool is_float() const { return kind == Type::Kind::f32 || kind == Type::Kind::f64; }
+  /// Zero if it is no number.
+  double number_in(const Bytes& value) const;
+};
+std::vector<Leaf> leaves_of(const Type& type);
 
 }  // namespace tessel::interpret

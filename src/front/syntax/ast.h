@@ -242,7 +242,7 @@ struct Reduction {
   Name name;
   std::vector<Name> generics;
   std::vector<Parameter> parameters, inputs;
-  bool commutative = false;
+  bool commutative = false, approximate = false;
   std::optional<TypeExpr> state;
   std::optional<Step> identity, accumulate, accumulate_run, combine, finalize;
   Name whole_state{"state"}, index{"index"};  // The steps see these without a declaration.

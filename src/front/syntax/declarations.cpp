@@ -136,9 +136,11 @@ Reduction parse_reduction(Cursor& in, std::vector<Diagnostic>& diagnostics) {
   Reduction reduction{in.expect_name("the reduction's name"), parse_generics(in)};
   reduction.inputs = parse_parameters(in);
   if (in.at("(")) reduction.parameters = std::exchange(reduction.inputs, parse_parameters(in));
+  reduction.approximate = in.accept("approximate");
   reduction.commutative = in.accept("commutative");
   if (!reduction.commutative) in.accept("noncommutative");
-  if (!in.accept("{")) in.unexpected("`commutative`, `noncommutative` or `{`");
+  if (!reduction.approximate) reduction.approximate = in.accept("approximate");
+  if (!in.accept("{")) in.unexpected("`commutative`, `noncommutative`, `approximate` or `{`");
   while (!in.accept("}"))
     if (!in.accept(";")) parse_step(in, reduction, diagnostics);
   return reduction;

@@ -219,6 +219,7 @@ struct Reduction {
   std::string name;
   Span span;
   bool commutative = false;
+  bool approximate = false;  // A sketch, whose result may depend on the grouping.
   std::vector<VariableId> parameters;
   std::vector<VariableId> inputs;
   /// Whether the last input is `index`: the element's index in a region of rank 1, and otherwise

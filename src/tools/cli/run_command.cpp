@@ -19,6 +19,7 @@
 #include "front/interpret/interpret.h"
 #include "tools/cli/file_checks.h"
 #include "tools/cli/forecast.h"
+#include "tools/cli/law_check.h"
 #include "tools/cli/limits_of_loops.h"
 #include "tools/cli/program.h"
 #include "tools/cli/watching_externs.h"
@@ -157,6 +158,7 @@ launch::Outcome compile_and_run(RunOptions& options, const LoadedProgram& progra
 ExitStatus run_program(RunOptions options) {
   const LoadedProgram program = load(options.program, LoadFor::run);
   require_directory("--output", options.request.job.output_directory);
+  require_lawful_reductions(program, interpret::Inputs::in_files);
   complete_request(options, program);
   require_writable_outputs(program.tree, options.request.job.output_directory, program.bindings);
   const job::Job& job = options.request.job;

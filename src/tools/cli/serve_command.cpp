@@ -14,6 +14,7 @@
 #include "front/check/check.h"
 #include "front/tree/walk.h"
 #include "tools/cli/file_checks.h"
+#include "tools/cli/law_check.h"
 #include "tools/cli/program.h"
 #include "tools/resident/connection.h"
 #include "tools/resident/driver.h"
@@ -116,6 +117,7 @@ ExitStatus serve_program(ServeOptions options) {
   const std::set<std::string> given = files::argument_names(kWireArguments);
   require_inputs(driver.interface, given);
   take_given_inputs(driver.interface, given, program.tree);
+  require_lawful_reductions(program, interpret::Inputs::elsewhere);
   launch::Request request{.job = options.job, .quiet = true};
   compiler::Options compiling =
       compiler_options(options.program, program, launch::tiles_if_new(request));

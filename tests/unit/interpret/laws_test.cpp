@@ -162,5 +162,158 @@ TEST(Laws, AllowRecursionAsDeepAsARunDoes) {
               HasSubstr("kept its laws"));
 }
 
+Verdict before_job(const std::string& text) {
+  return judge_laws(check::check_program("laws.tsl", text), {}, Inputs::elsewhere);
+}
+
+/// "runs", "warns", or the refusal.
+std::string fate(const std::string& text) {
+  const Verdict verdict = before_job(text);
+  return !verdict.refusal.empty() ? verdict.refusal : verdict.warning.empty() ? "runs" : "warns";
+}
+
+const std::string kUnknownInput = "\ninput a: [0..1_000_000] f64\n";
+const auto kRefusedOnOwn = HasSubstr("elements that this job would give it");
+const auto kRefusedOnMadeUp = HasSubstr("those elements are made up");
+
+/// Its `combine` takes 0 for the mark of an empty part.
+const std::string kSlowest = R"(
+  reduction slowest(v: f64) commutative {
+    state { least: f64 }
+    accumulate { least = if least == 0 then v else min(least, v) }
+    combine(right) { if right.least > 0 { least = if least == 0 then right.least else min(least, right.least) } }
+  })";
+
+/// Lawful only if every element has length 1, which no made-up one has.
+const std::string kTurn = R"(
+  reduction turn(z: c128) commutative {
+    state { total: c128 }
+    identity { total = 1 }
+    accumulate { total *= z }
+    combine(right) { total /= conj(right.total) }
+  })";
+
+TEST(LawsBeforeJob, TheJobsOwnElementsDecideHoweverManyTheyAre) {
+  const auto with = [](const std::string& least) {
+    return kSlowest + R"(
+      region Grid = [0..100_000, 0..100_000]
+      var v, w: [Grid] f64 border wrap
+      [c in Grid] v = random(1, c) + )" +
+           least + R"(
+      fn smooth(x: [Grid] f64 border wrap) -> [Grid] f64 = (x@(0, 1) + x@(1, 0)) / 2
+      iterate k in 0..3 { w = smooth(v); v = w }
+      print sum(v), slowest(v))";
+  };
+  EXPECT_EQ(fate(with("0.5")), "runs");
+  EXPECT_THAT(fate(with("-0.5")), kRefusedOnOwn);
+}
+
+TEST(LawsBeforeJob, OwnElementsAreThoseThatPassTheMasksAndConditions) {
+  const std::string start = kSlowest + R"(
+    region Line = [0..50]
+    var v: [Line, Line] f64
+    var least: [Line] f64
+    [(i, j) in region_of(v)] v = (i - 24.5) * (1 + random(1, (i, j)))
+  )";
+  for (const char* use : {"print slowest[region_of(v) where v > 0](v)",
+                          "[i in Line] least = if i > 24 then slowest[j in Line](v[i, j]) else 0",
+                          "[i in Line where i > 24] least = slowest[j in Line](v[i, j])",
+                          "[Line] least = slowest[(i, j) in region_of(v) where i > 24 per j](v)",
+                          "each i in 25..50 { least[i] = slowest[j in Line](v[i, j]) }"})
+    EXPECT_EQ(fate(start + use), "runs") << use;
+  for (const char* use :
+       {"[i in Line] least = slowest[j in Line](v[i, j])",
+        "[Line] least = slowest[(i, j) in region_of(v) per j](v)",
+        "print max[i in Line](slowest[j in Line](v[i, j]))", "v = scan slowest(v)",
+        "each i in Line { least[i] = slowest[j in Line](v[i, j]) }"})
+    EXPECT_THAT(fate(start + use), kRefusedOnOwn) << use;
+}
+
+TEST(LawsBeforeJob, WhatFollowsFromAnUnknownValueIsUnknown) {
+  const std::string start = kSlowest + kUnknownInput + R"(
+    var v: [0..9] f64
+    [i in 0..9] v = -1 - i
+    fn flip(inout x: [0..9] f64) { x = -x }
+  )";
+  EXPECT_THAT(fate(start + "print sum(a), slowest(v)"), kRefusedOnOwn);
+  for (const char* change : {"if sum(a) > 0 { flip(v) }", "v += sum(a)", "v[int(a[0])] = 1",
+                             "iterate k in 0..1_000_000_000 { v += 1e-3 }",
+                             "iterate k in 0..9 { if a[k] > 0 { break }; v += 1 }"})
+    EXPECT_EQ(fate(start + change + "\nprint slowest(v)"), "warns") << change;
+}
+
+TEST(LawsBeforeJob, APreconditionThatNoMadeUpElementMeets) {
+  EXPECT_EQ(fate(kTurn + "\nprint turn[i in 0..999](exp(1i * i))"), "runs");
+  EXPECT_EQ(fate(kTurn + "\nprint turn[i in 0..999_999](exp(1i * i))"), "warns");
+  EXPECT_THAT(fate(kTurn + "\nprint turn[i in 0..999](exp(1i * i) * 1.001)"), kRefusedOnOwn);
+}
+
+TEST(LawsBeforeJob, AnAssertionStatesAPrecondition) {
+  std::string text = kSlowest + kUnknownInput + "print slowest(a)";
+  EXPECT_EQ(fate(text), "warns");
+  text.replace(text.find("accumulate {"), 12, "accumulate { assert v > 0;");
+  EXPECT_EQ(fate(text), "runs");
+}
+
+TEST(LawsBeforeJob, ElementsThatExerciseNothingExcuseNothing) {
+  const std::string forgets_the_seam = R"(
+    reduction crossings(x: f64) {
+      state { last: f64; changes: int }
+      accumulate { changes += int(last * x < 0); last = x }
+      combine(right) { changes += right.changes; if right.last != 0 { last = right.last } }
+      finalize { return changes }
+    })" + kUnknownInput;
+  EXPECT_THAT(fate(forgets_the_seam + "print crossings(a)"), kRefusedOnMadeUp);
+  EXPECT_THAT(fate(forgets_the_seam + "print crossings[i in 0..1_000_000](i - 0.5e6 - 0.1)"),
+              kRefusedOnMadeUp);
+}
+
+TEST(LawsBeforeJob, TiesCountOnlyIfTheJobHasThem) {
+  const std::string start = lowest_place("commutative") + "\nprint lowest[i in 0..100_000]";
+  EXPECT_EQ(fate(start + "(random(1, i))"), "runs");
+  EXPECT_THAT(fate(start + "(i % 97)"), AllOf(kRefusedOnOwn, HasSubstr("law-commutative")));
+}
+
+TEST(LawsBeforeJob, RoundingIsNoBreachHoweverMuchCancels) {
+  EXPECT_EQ(fate(R"(
+    reduction spread(x: f64) commutative {
+      state { n, total, squares: f32 }
+      accumulate { let y = f32(1000 + x / 7); n += 1; total += y; squares += y * y }
+      combine(right) { state += right }
+      finalize { return (squares / n - (total / n)^2, squares / n > (total / n)^2) }
+    })" + kUnknownInput +
+                 "print spread(a)"),
+            "runs");
+}
+
+TEST(LawsBeforeJob, TinyElementsHideNoFault) {
+  EXPECT_THAT(
+      fate(running_mean("mean = (mean + right.mean) / 2") + "\nprint average[i in 0..99](i)"),
+      kRefusedOnOwn);
+  EXPECT_THAT(fate(kSlowest + "\nprint slowest[i in 0..99](1e-20 * sin(i + 1))"), kRefusedOnOwn);
+}
+
+TEST(LawsBeforeJob, StepsThatNeverEndOrFailAreNoReasonToRefuse) {
+  EXPECT_EQ(fate(R"(
+    reduction steps(x: f64) commutative {
+      state { n: int }
+      accumulate { var left = 100.0; while left > 0 { left -= x; n += 1 } }
+      combine(right) { n += right.n; assert n < 5 }
+    })" + kUnknownInput +
+                 "print steps(a)"),
+            "runs");
+}
+
+TEST(LawsBeforeJob, AFaultInALargeStateIsFound) {
+  EXPECT_THAT(fate(R"(
+    reduction tally(x: int) commutative {
+      state { counts: int[20_000] }
+      accumulate { counts[x % 20_000] += 1 }
+      combine(right) { for k in 0..20_000 { counts[k] = right.counts[k] } }
+    }
+    print tally[i in 0..1_000_000](i * i)[1])"),
+              HasSubstr("law-accumulate"));
+}
+
 }  // namespace
 }  // namespace tessel::interpret
