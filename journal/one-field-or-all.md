@@ -31,7 +31,8 @@ In generic code a tuple of numbers without names is no longer shared out by an o
 - `[i in R] y = f(x, i)` on a record was documented and right, and is now refused. It was the source of nearly all the deleted code. None of the manual's 48 listings, the examples or the solvers uses it.
 - `x / norm(x)` in a user's generic function needs a `let`, if it is given a record.
 - The library is exempt from the first two faces. `side_norms` and GMRES's `dot[c in R](basis[k, c], v[c])` are totals along some dimensions, and copying each column first would cost a pass and a round for each. A user who writes such a solver for records must make that copy.
-- **A named total still covers all the fields.** `let centre = mean(x)` and `x - centre` is accepted, and is not the function of each field. So is a total stored to a plain array. The manual says so.
+- **A named total still covers all the fields.** `let centre = mean(x)` and `x - centre` is accepted, and is not the function of each field. So is a total that is stored to a plain array (also under a mask, or by a scatter), passed to a call that stands alone, or made a default. The manual says so.
+  A parameter without a type takes a record as a record, so `fn(v) = v - mean(v)` has a total too.
 
 ## The tests
 `tests/random/generic_programs.py` draws a generic function, and compares it on a record with the same function on each field. One term in five has two readings on purpose. It draws no named total.
@@ -49,6 +50,7 @@ The generator `field_indices` drew only such calls and totals, and `generics` re
 ## Wrong guesses
 - I first asked whether a reduction *names* an index of the field. In `[p in region_of(x)] y = sum[k in R](x[k, p.1])` it names `p` and uses only the shared part, so the meaning changed silently. It must really read that index.
 - Refusing every unnamed tuple in generic code broke `b - apply(x)` for stacked systems, where `(v, 2 * v)` is one array of pairs. Tuples of arrays are still shared out.
+- An independent search of 889 probes found two ways past the first face, now closed: a first value (`var w: [R] f64 = mean(x)`), and a function without a name that has captured `x`.
 - I meant to offer a slice as the way to a column's total. A slice is a small array, so that fails for a generic region.
 
 ## Two fixes in the library

@@ -26,7 +26,7 @@ def plane(body):
 MEANINGS = {
     "named_total": (generic("let all = sum(x); [i in R] y = i + all"), "[ 9 10 11]"),
     "named_total_in_a_closure": (generic("let all = total(x); fn plus(k: int) = k + all; [i in R] y = plus(i)"), "[ 9 10 11]"),
-    "total_beside_a_named_record": ("let scaled = model / max(model)\nprint scaled.a", "[0.5 0.5 0.5]"),
+    "total_beside_a_named_record": ("let scaled = 9 * model / max(model) / total(model)\nprint scaled.a", "[0.5 0.5 0.5]"),
     "second_record": (generic("[i in R] y = sum[j in R where j < i](x[j] * weights[j])"), "[ 0 100 200]"),
     "within_a_named_record": ("[i in region_of(model)] model = sum[j in region_of(weights) where j < i](weights[j])\nprint model.b", "[ 0 50 100]"),
     "field_by_name": (generic("fn weight(k: int) = weights.b[k]; [i in R] y = weight(i) * x"), "[100 100 100]"),
@@ -60,6 +60,8 @@ def help_for(tessel, text):
     "y = x - mean(x)",
     "y = mean[R](x) - x",
     "y = x / total(x)",
+    "var centre: [R] f64 = mean(x); y = x - centre",
+    "let centred = fn(v) = v - mean(x); y = centred(x)",
     "[R] y = x / size(R)",
     "[R where x > mean(x)] y = 1",
     "[i in R] y = i + sum[j in R](x[j])",

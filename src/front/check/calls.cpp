@@ -305,13 +305,14 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
         require_one_meaning(context, *group_in(*arguments[i]), call.span,
                             [&] { call_anything(context, call, stands); });
     const Temporarily for_each(context.call_for_each_field, spell_calls(context, call, arguments));
+    const bool is_generic = function->captures || std::ranges::any_of(arguments, is_generic_group);
     const std::optional<Shape> earlier = std::exchange(context.routine.total, std::nullopt);
     std::optional<Entity> result = call_with(context, callee_here, std::move(arguments), call.span,
                                              stands, call.expansion != nullptr);
     // A result without fields that rests on a total is one too.
     if (const std::optional<Shape> total = std::exchange(context.routine.total, earlier);
         total && !(result && std::holds_alternative<Group>(*result)))
-      note_total(context, call, *total);
+      note_total(context, call, as_generic(*total, is_generic));
     return result;
   }
   if (const auto* record = std::get_if<RecordName>(&named))

@@ -212,7 +212,8 @@ void note_total(Context& context, const Syntax& total, const Shape& shape) {
 }
 
 void refuse_total_at_one_field(const Context& context, const FormulaType& type) {
-  if (type.total && type.shape && type.is_for_one_array())
+  if (type.total && type.shape &&
+      (type.is_for_one_array() || (type.shape->was_generic && type.total->shape.is_generic)))
     refuse(context, type.total->span, type.total->shape,
            "it stands in a formula that is computed for one field at a time",
            type.total->for_each_field, "name it first with `let`");

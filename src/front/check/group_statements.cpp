@@ -6,6 +6,7 @@
 #include "front/check/conversions.h"
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
+#include "front/check/field_indices.h"
 #include "front/check/names.h"
 #include "front/check/places.h"
 #include "front/check/regions.h"
@@ -121,7 +122,14 @@ bool has_type(Context& context, const ArrayView& view, const FieldType& type) {
 void declare_typed_groups(Context& context, const syntax::Declare& written, const GroupType& type) {
   const Temporarily domains(context.domains, {});
   std::vector<ArrayExpr> values;
-  if (written.value) values = split(context, check_group(context, *written.value), type.shape);
+  if (written.value) {
+    // The first value goes to each field, as in an assignment.
+    FormulaType store{.shape = type.shape};
+    const Temporarily around(context.names.typing, &store);
+    ArrayExpr whole = check_group(context, *written.value);
+    refuse_total_at_one_field(context, store);
+    values = split(context, std::move(whole), type.shape);
+  }
   std::vector<Group> groups;
   for (const Syntax* pattern : written.patterns())
     groups.push_back(

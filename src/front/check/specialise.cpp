@@ -66,8 +66,10 @@ class Splitter {
         names.push_back({parameter.name, fields->shape});
         field_types_[i] = std::move(fields->types);
       } else if (const auto shape = shape_given(i)) {
-        if (parameter.type.kind == Kind::inferred)
+        if (parameter.type.kind == Kind::inferred) {
           names.push_back({parameter.name, as_generic(*shape, false)});
+          names.back().shape.was_generic |= shape->is_generic;
+        }
         if (generic_regions(parameter.type).size() == 1) split_a_region(i, *shape);
       }
     }
