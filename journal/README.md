@@ -147,7 +147,8 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Input formats](input-formats.md) | Contents tell the format. NetCDF-3 and tables are read by our own code |
 | [Public files](public-files.md) | The readers against their libraries, in values and in speed. Measuring a `?` decodes nothing |
 | [Folders](folders.md) | A list of files is stored as the way to make it. What a job has seen of a folder counts as one of its inputs |
-| [A job's own results](own-results.md) | A run from the start never reads what the same program has left |
+| [A job's own results](own-results.md) | 0.3.0 hid them from a run from the start. The next entry replaces that |
+| [`glob` lists only inputs](glob-lists-only-inputs.md) | A program never writes where its `glob` looks, so nothing needs hiding |
 | [Rewritten files](rewritten-files.md) | A job may replace its own inputs, and still recovers exactly. *Overturned by writing once* |
 | [Write once, then publish](write-once.md) | No worker touches a user's file |
 | [An input is what was read from it](inputs-by-what-was-read.md) | Only the dataset that was read must stay the same, not its whole file. A recovery checks only what it reads again |

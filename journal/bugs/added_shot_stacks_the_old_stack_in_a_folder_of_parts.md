@@ -6,6 +6,8 @@
 
 **Cause.** That pattern matched only results, so it counts as [meant for them all](../own-results.md#refuse-or-pass-over).
 
-**Not yet fixed.** Passing over them was built, and [overwrote numbered results](third_daily_run_overwrites_the_second_days_numbered_result.md). Refusing is left to try, where a pattern matches files that are written both before the look and after it.
+**Tried before.** Passing over them was built, and [overwrote numbered results](third_daily_run_overwrites_the_second_days_numbered_result.md). Refusing is left to try, where a pattern matches files that are written both before the look and after it.
 
-**Test.** An expected failure in `tests/launch/test_own_results.py`.
+**Fix.** Such a program is refused: [`glob` lists only inputs](../glob-lists-only-inputs.md).
+
+**Test.** `tests/files/test_glob_lists_only_inputs.py`.

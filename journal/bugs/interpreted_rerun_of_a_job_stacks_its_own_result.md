@@ -6,6 +6,8 @@
 
 **Cause.** The interpreter accepts `--job`, and ignores it. So it knows nothing of [the job's results](../own-results.md).
 
-**Not yet fixed.** Nothing was built, for lack of time. Refusing the pair of options would break the plainest way to check a job. The interpreter should be given the lists that any other run begins with, without changing the directory.
+**Tried before.** Nothing was built, for lack of time. Refusing the pair of options would break the plainest way to check a job. The interpreter should be given the lists that any other run begins with, without changing the directory.
 
-**Test.** An expected failure in `tests/launch/test_own_results.py`.
+**Fix.** Such a program is refused: [`glob` lists only inputs](../glob-lists-only-inputs.md).
+
+**Test.** `tests/files/test_glob_lists_only_inputs.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** A pattern that is [meant for results](../own-results.md#refuse-or-pass-over) finds them once an input has gone, also if the run that wrote them never finished.
 
-**Not yet fixed.** Passing over such parts was built, and [lost the results of inputs that had only been cleared away](running_total_is_erased_on_a_day_with_an_empty_inbox.md). Doing so only after a failure, or refusing, is left to try.
+**Tried before.** Passing over such parts was built, and [lost the results of inputs that had only been cleared away](running_total_is_erased_on_a_day_with_an_empty_inbox.md). Doing so only after a failure, or refusing, is left to try.
 
-**Test.** An expected failure in `tests/launch/test_own_results.py`.
+**Fix.** Such a program is refused: [`glob` lists only inputs](../glob-lists-only-inputs.md).
+
+**Test.** `tests/files/test_glob_lists_only_inputs.py`.

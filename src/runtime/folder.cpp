@@ -1,43 +1,66 @@
 #include "runtime/folder.h"
 
+#include <algorithm>
+
 #include "base/encoding.h"
 #include "base/files/lender.h"
-#include "base/files/paths.h"
 #include "runtime/file_steps.h"
 #include "runtime/members/member_files.h"
 
 namespace tessel::runtime {
 
-files::WrittenNames no_names_yet(const Worker& worker, const std::string& directory) {
-  return files::WrittenNames(
-      directory, worker.job.input_directory,
-      worker.job.submitter.addresses.empty() ? nullptr : worker.host.lender());
+namespace {
+
+bool is_glob(const job::Inputs::value_type& entry) {
+  const job::Input& input = entry.second;
+  return input.kind == job::Input::Kind::listing && !files::only_match(input.dataset);
+}
+
+}  // namespace
+
+files::Footprint empty_footprint(const Worker& worker) {
+  return {worker.job.input_directory, worker.job.output_directory,
+          worker.job.submitter.addresses.empty() ? nullptr : worker.host.lender()};
 }
 
 files::Found Folder::search(const files::Search& search) {
   if (worker_.member_files) return worker_.member_files->search(search);
-  if (worker_.caller) return search_afresh(search);
-  const auto& [pattern, moment] = search;
-  const std::int64_t writes = moment.empty() ? worker_.written.writes() : moment[0];
-  return {files::united(as_first_seen(pattern), written().find(pattern, 0, writes)), {writes}};
+  const std::string& pattern = search.pattern;
+  const files::Footprint& so_far = footprint();
+  // A resident job's caller has each output at once, and may have removed it.
+  if (const auto name = files::only_match(pattern);
+      name && so_far.first_write(*name) != 0 &&
+      (!worker_.caller || !files::find_matches(worker_.job.output_directory, pattern).empty()))
+    return {{*name}};
+  return worker_.caller ? search_afresh(search) : files::Found{as_first_seen(pattern)};
 }
 
-files::Names Folder::written_between(const std::string& pattern, std::int64_t after,
-                                     std::int64_t last) {
-  if (worker_.member_files) return worker_.member_files->written().find(pattern, after, last);
-  return written().find(pattern, after, last);
+void Folder::note_search(const std::string& pattern) {
+  if (worker_.member_files || files::only_match(pattern)) return;
+  files::Footprint& so_far = footprint();
+  so_far.add_look(pattern, worker_.caller ? versions_.at(pattern).back() : as_first_seen(pattern));
 }
 
-const files::WrittenNames& Folder::written() {
-  if (!names_)
-    names_ = {no_names_yet(worker_, worker_.job.output_directory),
-              no_names_yet(worker_, worker_.job.input_directory)};
-  for (const auto& all = worker_.written.list(); series_seen_ < all.size(); ++series_seen_) {
-    const job::Output& write = all[series_seen_];
-    names_->all.add(write.file.path, write.series);
-    if (!write.waits) names_->among_inputs.add(write.file.path, write.series);
+void Folder::expect_unsought(const std::string& path) {
+  // The job may have searched before the save from which it has resumed.
+  const bool is_first = !std::exchange(has_checked_a_write_, true);
+  if (footprint_ || (is_first && std::ranges::any_of(worker_.inputs.all(), is_glob)))
+    footprint().expect_unsought(path);
+}
+
+std::int64_t Folder::first_write(const std::string& name) {
+  return (worker_.member_files ? worker_.member_files->footprint() : footprint()).first_write(name);
+}
+
+files::Footprint& Folder::footprint() {
+  if (!footprint_) {
+    footprint_ = empty_footprint(worker_);
+    for (const auto& entry : worker_.inputs.all())
+      if (is_glob(entry)) footprint_->add_look(entry.second.dataset, files::names_in(entry.second));
   }
-  return names_->all;
+  for (const auto& all = worker_.written.list(); series_seen_ < all.size(); ++series_seen_)
+    footprint_->add_write(all[series_seen_].file.path, all[series_seen_].series);
+  return *footprint_;
 }
 
 files::Names Folder::look(const std::string& pattern) {
@@ -46,18 +69,6 @@ files::Names Folder::look(const std::string& pattern) {
   if (!is_complete && !worker_.job.submitter.addresses.empty())
     here = files::united(here, worker_.host.lender()->find_matches(pattern, here));
   return here;
-}
-
-/// The job's files may be published by now, but a later run need not write them all.
-files::Names Folder::without_own(const std::string& pattern, const files::Names& names) {
-  written();
-  files::Names own = names_->among_inputs.find(pattern), others;
-  std::erase_if(own, [&](const std::string& name) {
-    std::error_code ignored;
-    return is_directory(std::filesystem::path(worker_.job.input_directory) / name, ignored);
-  });
-  std::ranges::set_difference(names, own, std::back_inserter(others));
-  return others;
 }
 
 files::Names Folder::as_first_seen(const std::string& pattern) {
@@ -73,30 +84,28 @@ files::Names Folder::as_first_seen(const std::string& pattern) {
   if (!submitters_) submitters_ = submitter ? submitter->known_listings() : job::Inputs();
   const auto heard = submitters_->extract(name);
   const job::Input listing =
-      heard ? heard.mapped()
-            : files::listing_of(directory, pattern, without_own(pattern, look(pattern)));
+      heard ? heard.mapped() : files::listing_of(directory, pattern, look(pattern));
   if (submitter && !heard) submitter->note_listing(listing);
   worker_.inputs.adopt(listing);
   return files::names_in(listing);
 }
 
-/// A resident job's caller changes the folder between calls, and has each output at once.
+/// A resident job's caller changes the folder between calls.
 files::Found Folder::search_afresh(const files::Search& search) {
   std::vector<files::Names>& versions = versions_[search.pattern];
-  if (!search.moment.empty()) return {versions.at(search.moment[0]), {search.moment[0]}};
-  files::Names own = written().find(search.pattern);
-  std::erase_if(own, [&](const std::string& name) {
-    return files::find_matches(worker_.job.output_directory, files::exact_pattern(name)).empty();
-  });
-  files::Names now = files::united(look(search.pattern), own);
+  if (search.version) return {versions.at(*search.version), *search.version};
+  files::Names now = look(search.pattern);
   if (versions.empty() || versions.back() != now) versions.push_back(std::move(now));
-  return {versions.back(), {std::ssize(versions) - 1}};
+  return {versions.back(), std::ssize(versions) - 1};
 }
 
 files::Lists::Folder folder_for_lists(Worker& worker) {
   const auto search = [&](const files::Search& asked) {
-    const std::string bytes = dense::from_rank_0(
-        worker.team, [&] { return encoding::encode(worker.folder.search(asked)); });
+    const std::string bytes = dense::from_rank_0(worker.team, [&] {
+      const files::Found found = worker.folder.search(asked);
+      if (!asked.version) worker.folder.note_search(asked.pattern);
+      return encoding::encode(found);
+    });
     return encoding::decode<files::Found>(bytes).value();
   };
   const auto claim_input = [&](const std::string& path) {

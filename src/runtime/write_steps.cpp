@@ -195,6 +195,7 @@ void write_file(Worker& worker, Instance& instance, const files::Location& locat
                 const files::Declared& declared) {
   files::DraftOptions options;
   on_rank_0(worker, [&] {
+    worker.folder.expect_unsought(location.path);
     options = worker.written.begin_write(location, declared, readers_of(worker, location),
                                          worker.progress.iterations, worker.loops.leeway());
   });

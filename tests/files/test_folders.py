@@ -110,7 +110,7 @@ def test_strings_are_values(tessel):
         "11 4", "EE -4", "007.BH1 007.BHE  7 HE ", "<a>", "<>", "<b c>", "[E, 1] 2"]
 
 
-def test_the_jobs_own_files_count_from_their_write_on(tessel, traces):
+def test_the_jobs_own_files_exist_from_their_write_on(tessel, traces):
     assert prints(tessel, """
         let before = glob("day0/*")
         var x: [0..2] f64 = 4
@@ -119,16 +119,16 @@ def test_the_jobs_own_files_count_from_their_write_on(tessel, traces):
         write x to "made/x.npy"
         print exists("day0/new.npy"), exists("made"), size(before), size(glob("day0/*"))
         each s in 0..4 {
-          let earlier = glob("m{s}/*")
+          let earlier = glob("m{s}/x.npy")
           write x + s to "m{s}/x.npy"
           for k in 0..600 { assert size(split("{k}")) == 1 }   // The lists are forgotten, and made again.
-          input y: [0..?] f64 from glob("m{s}/*")[0]
+          input y: [0..?] f64 from glob("m{s}/x.npy")[0]
           print size(before), size(earlier), sum(y)
-        }""") == ["false false", "true true 3 4", *(f"3 0 {8 + 2 * s}" for s in range(4))]
+        }""") == ["false false", "true true 3 3", *(f"3 0 {8 + 2 * s}" for s in range(4))]
 
 
 @pytest.mark.parametrize("text, said", [
-    ('each s in 0..3 { print size(glob("m*")); write s to "m{s}.npy" }', "looks for m0.npy, which another member has made"),
+    ('each s in 0..3 { print exists("m0.npy"); write s to "m{s}.npy" }', "looks for m0.npy, which another member has made"),
     ('print glob("day*")[3]', "3 is not in 0..3"),
     ('print int("BHZ")', '"BHZ" does not spell a value of type `int`'),
     ('var s = "0123456789"\nfor k in 0..6 { s = "{s}{s}" }', "holds at most 511 bytes, but this needs 640"),

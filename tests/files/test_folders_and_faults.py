@@ -103,7 +103,7 @@ def test_a_match_that_is_not_lent_is_never_just_left_out(machines, has_copies): 
 @pytest.mark.parametrize("options", [[], ["--simulate-machines", 2]], ids=["here", "saved"])
 def test_a_finished_job_is_not_taken_for_one_that_saw_a_new_file(tessel, options):
     np.save(tessel.directory / "a.npy", [1.0])
-    command = ["run", tessel.write('let count = size(glob("*.npy"))\nprint count\noutput count'), "-n", 2, "--job", "job", "--output", "out", *options]
+    command = ["run", tessel.write('let count = size(glob("*.npy"))\nprint count\nif not exists("count.txt") { write count to "count.txt" }'), "-n", 2, "--job", "job", "--output", "out", *options]
     assert tessel(*command).stdout == "1\n"
     if options:
         assert tessel(*command).stdout == "1\n"

@@ -85,24 +85,24 @@ def test_whatever_is_written_reads_back_the_same_in_the_job_and_in_the_next(tess
 
 @WAYS
 @LOOPS
-def test_exists_and_glob_find_a_written_file_by_any_way_to_it(tessel, tmp_path, way, loop):
+def test_exists_finds_a_written_file_by_any_way_to_it(tessel, tmp_path, way, loop):
     (tmp_path / "out/real").mkdir(parents=True)
     (tmp_path / "out/link").symlink_to("real")
     program = tessel.write(loop + """ k in 0..1 {
       write 1 to "../out/link/c.npy"
-      for folder in ["../out/link", "link", "real", "real/../link", "out/real"] { print exists("{folder}/c.npy"), glob("{folder}/*.npy")[0] == "{folder}/c.npy" }
-      print size(glob("*/c.npy")), exists("real/d.npy")
+      for folder in ["../out/link", "link", "real", "real/../link", "out/real"] { print exists("{folder}/c.npy"), glob("{folder}/c.npy")[0] == "{folder}/c.npy" }
+      print exists("link/c.npy/"), exists("real/d.npy")
     }""")
-    assert tessel("run", program, *way, "--output", "out").stdout == "true true\n" * 5 + "2 false\n"
+    assert tessel("run", program, *way, "--output", "out").stdout == "true true\n" * 5 + "false false\n"
 
 
 def test_glob_passes_over_tessels_own_files_unless_it_names_them(tessel, tmp_path):
     for name in "day1", "unpublished-0123abcd", "m.h5.pieces":
         (tmp_path / name).mkdir()
-    for name in "shot.h5", "shot.replaced-0123abcd.h5":
+    for name in "day1/notes", "shot.h5", "shot.replaced-0123abcd.h5":
         (tmp_path / name).touch()
     program = tessel.write('print size(glob("*/")), size(glob("shot*.h5")), size(glob("*.replaced-*"))\noutput total = 1')
-    for options in [], ["--job", "jobs/mine", "--output", "results"]:
+    for options in [], ["--job", "jobs/mine", "--output", "day1"]:
         assert tessel("run", program, "--simulate-machines", 2, *options).stdout == "1 1 1\n"
 
 
@@ -135,10 +135,12 @@ def test_a_finished_job_goes_on_although_its_output_lies_beside_its_table(tessel
 
 def test_a_resident_job_sees_that_its_caller_has_removed_an_output(tessel):
     caller = tessel.write("""import os, tessel
-with tessel.Job('fn make() { write 1 to "t.npy" }\\nfn count() = size(glob("*.npy")) + int(exists("t.npy"))', processes=2) as job:
+with tessel.Job('fn make() { write 1 to "t.npy" }\\nfn count() = size(glob("*.txt")) + int(exists("t.npy"))', processes=2) as job:
     job.make()
+    open("mine.txt", "w").close()
     print(job.count())
     os.remove("t.npy")
+    os.remove("mine.txt")
     print(job.count())""", "caller.py")
     run = tessel.start_other(sys.executable, "-B", caller, env={"PYTHONPATH": str(ROOT / "python"), "TESSEL": str(TESSEL)})
     assert run.wait().stdout == "2\n0\n"
@@ -283,8 +285,10 @@ def test_an_output_is_found_through_a_link_that_only_the_submitter_has(tessel):
     (machines.data / "run7").mkdir()
     (machines.data / "current").symlink_to("run7")
     machines.write("""write 1 to "run7/a.npy"
-        print size(glob("current/*.npy")), exists("current/a.npy")
-        each k in 0..1 { write 1 to "current/b.npy"; print exists("run7/b.npy"), exists("run7/c.npy") }""")
+        print exists("current/a.npy")
+        each k in 0..1 { write 1 to "current/b.npy"; print exists("run7/b.npy"), exists("run7/c.npy") }
+        for pattern in split("current/a*.npy") { print size(glob(pattern)) }""")
     machines.submit()
     machines.join("ab")
-    assert machines.finish().stdout == "1 true\ntrue false\n"
+    result = machines.finish(1)
+    assert result.stdout == "true\ntrue false\n" and "loop over the names" in result.stderr

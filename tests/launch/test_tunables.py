@@ -208,7 +208,7 @@ def test_a_solver_follows_its_limit_and_tolerance(tessel, call):
 def test_the_output_of_an_earlier_end_is_no_new_match(tessel):
     program = tessel.write("""tunable limit = 3
         var u: [0..4] f64
-        print size(glob("*.npy"))
+        print int(exists("u3.npy")) + int(exists("u5.npy"))
         iterate k in 0..limit { u += 1 }
         write u to "u{limit}.npy\"""")
     for limit in 3, 5, 7:

@@ -6,13 +6,11 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <set>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/files/file_server.h"
-#include "base/files/lender.h"
-#include "base/files/paths.h"
 #include "base/hash.h"
 
 namespace tessel::files {
@@ -116,6 +114,13 @@ std::string exact_pattern(const std::string& path) {
   return pattern;
 }
 
+std::optional<std::string> only_match(const std::string& pattern) {
+  Start start(pattern);
+  return start.is_all ? std::optional(std::move(start.letters)) : std::nullopt;
+}
+
+std::string fixed_start(const std::string& pattern) { return Start(pattern).letters; }
+
 Names find_matches(const std::string& directory, const std::string& pattern) {
   if (pattern.empty()) return {};
   const fs::path base = directory.empty() ? "." : directory;
@@ -160,67 +165,6 @@ Names names_in(const job::Input& listing) {
   for (std::size_t at = 0; at < listing.chosen.size(); at += names.back().size() + 1)
     names.emplace_back(&listing.chosen[at]);
   return names;
-}
-
-WrittenNames::WrittenNames(const std::string& directory, const std::string& inputs,
-                           Lender* submitter)
-    : submitter_(submitter), starts_{fs::absolute(directory.empty() ? "." : directory)} {
-  if (!inputs.empty()) starts_.insert(fs::absolute(inputs));
-  for (const std::string& start : starts_)
-    if (submitter != nullptr && !submitter->shares(start))
-      unshared_.push_back(fs::path(start) / "");
-}
-
-std::uint64_t WrittenNames::identity_of(const std::string& path) const {
-  const auto holds_it = [&](const std::string& start) { return path.starts_with(start); };
-  if (std::ranges::none_of(unshared_, holds_it)) return hash_text(entry_of(path));
-  if (!answers_.contains(path)) answers_.emplace(path, submitter_->identity_of(path));
-  return answers_.at(path);
-}
-
-void WrittenNames::add(const std::string& path, std::int64_t number) {
-  for (fs::path name : {fs::absolute(path), fs::path(entry_of(path))})
-    for (; name.has_relative_path() && spellings_.insert(name).second; name = name.parent_path())
-      if (name.filename() != "." && name.filename() != "..") {
-        folders_[identity_of(name.parent_path() / ".")].emplace(name.filename(), number);
-        first_writes_.emplace(identity_of(name), number);
-      }
-}
-
-Names WrittenNames::find(const std::string& pattern, std::int64_t after, std::int64_t last) const {
-  const Steps steps(pattern);
-  if (steps.all.empty() || folders_.empty()) return {};
-  std::set<std::string> found;
-  for (const fs::path start : starts_) {
-    Names folders{steps.root};
-    for (const std::string& step : std::span(steps.all).first(steps.all.size() - 1))
-      for (const fs::path folder : std::exchange(folders, {}))
-        for (const auto& [name, number] : entries_in(start / folder, step))
-          folders.push_back(folder / name);
-    for (const fs::path folder : folders)
-      for (const auto& [name, number] : entries_in(start / folder, steps.all.back()))
-        if (after < number && number <= last &&
-            (!steps.wants_folders || folders_.contains(identity_of(start / folder / name / "."))))
-          found.insert(folder / name);
-  }
-  return {found.begin(), found.end()};
-}
-
-WrittenNames::Entries WrittenNames::entries_in(const fs::path& folder,
-                                               const std::string& step) const {
-  const Start start(step);
-  if (start.is_all) {  // It may be a link, or `..`.
-    const auto write = first_writes_.find(identity_of(folder / start.letters));
-    return {{start.letters, write == first_writes_.end() ? 0 : write->second}};
-  }
-  const auto known = folders_.find(identity_of(folder / "."));
-  if (known == folders_.end()) return {};
-  const Entries& all = known->second;
-  Entries found;
-  for (auto entry = all.lower_bound(start.letters);
-       entry != all.end() && entry->first.starts_with(start.letters); ++entry)
-    if (matches(step, entry->first)) found.insert(*entry);
-  return found;
 }
 
 }  // namespace tessel::files

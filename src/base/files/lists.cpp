@@ -32,7 +32,8 @@ struct Recipe {
   }
 
   TextVerb verb;
-  /// A Moment, the hash of a file's lines, or the length of the separator that starts `text`.
+  /// A `Found::version`, the hash of a file's lines, or the length of the separator that starts
+  /// `text`.
   std::vector<std::int64_t> numbers;
   std::string text;
 };
@@ -93,12 +94,8 @@ Bytes Lists::answer(TextVerb verb, const std::string& text, const Type& result) 
       return number_in(text, result);
     case TextVerb::exists:
       return to_bytes(exists(text));
-    case TextVerb::glob: {
-      Found found = folder_.search({text});
-      const std::string recipe = Recipe{verb, found.moment, text}.spelt();
-      remember(recipe, std::move(found.names));
-      return as_string(recipe);
-    }
+    case TextVerb::glob:
+      return glob(text);
     case TextVerb::lines: {
       folder_.claim_input(text);
       Names lines = folder_.lines_of_input(text);
@@ -136,13 +133,24 @@ bool Lists::exists(const std::string& path) const {
   return !folder_.search({exact_pattern(location.path)}).names.empty();
 }
 
+Bytes Lists::glob(const std::string& pattern) {
+  Found found = folder_.search({pattern});
+  if (only_match(pattern)) {  // A later write may change the answer, so the list holds it.
+    if (found.names.empty()) return as_string("");
+    return as_string(Recipe{TextVerb::split, {1}, '\n' + found.names[0]}.spelt());
+  }
+  const std::string recipe = Recipe{TextVerb::glob, {found.version}, pattern}.spelt();
+  remember(recipe, std::move(found.names));
+  return as_string(recipe);
+}
+
 const Names& Lists::items_of(const std::string& recipe) {
   if (const auto known = recent_.find(recipe); known != recent_.end()) return known->second;
   if (auto known = older_.extract(recipe)) return remember(recipe, std::move(known.mapped()));
   if (static_cast<unsigned char>(recipe[0]) > '9')
     return remember(recipe, split(recipe.substr(1), recipe.substr(0, 1)));
   const auto [verb, numbers, text] = Recipe::from(recipe);
-  if (verb == TextVerb::glob) return remember(recipe, folder_.search({text, numbers}).names);
+  if (verb == TextVerb::glob) return remember(recipe, folder_.search({text, numbers.at(0)}).names);
   if (verb == TextVerb::lines) {
     Names lines = folder_.lines_of_input(text);
     if (recipe_of_lines(text, lines) != recipe)

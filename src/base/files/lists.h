@@ -2,7 +2,7 @@
 // the workers alike.
 //
 // A list has any length, but a value has a fixed size. So a list's value is a recipe, such as "the
-// matches of day*/*.npy after the job's third write", from which it can be made again at any time.
+// matches of day*/*.npy", from which it can be made again at any time.
 // It is saved, passed to functions and given to the members of an `each` as any other value is.
 #pragma once
 
@@ -14,18 +14,16 @@
 
 namespace tessel::files {
 
-/// How many writes count: of the job, and then of each member that the search is inside.
-using Moment = std::vector<std::int64_t>;
-
+/// With wildcards it lists inputs. Without, it also finds what the run has written.
 struct Search {
   std::string pattern;
-  Moment moment;  // Empty for now.
-  TESSEL_FIELDS(pattern, moment)
+  std::optional<std::int64_t> version;  // To find the same as an earlier search did.
+  TESSEL_FIELDS(pattern, version)
 };
 struct Found {
   Names names;
-  Moment moment;  // A search with this finds the same again.
-  TESSEL_FIELDS(names, moment)
+  std::int64_t version = 0;  // Only a resident job looks more than once.
+  TESSEL_FIELDS(names, version)
 };
 
 /// A mistake of the statement that asks. Its caller says where that is.
@@ -50,6 +48,7 @@ class Lists {
   const Names& items_of(const std::string& recipe);
   const Names& remember(const std::string& recipe, Names items);
   bool exists(const std::string& path) const;
+  Bytes glob(const std::string& pattern);
 
   Folder folder_;
   std::map<std::string, Names> recent_, older_;  // By recipe.

@@ -7,6 +7,7 @@
 
 #include "base/encoding.h"
 #include "base/files/fingerprint.h"
+#include "base/files/footprint.h"
 #include "base/files/hdf5.h"
 #include "base/files/listing.h"
 #include "base/files/paths.h"
@@ -202,37 +203,26 @@ job::Inputs outdated_inputs(const Request& request) {
   return changed_among(doubted, request);
 }
 
-job::Inputs matches_added(const Ledger& ledger, const job::Summary& summary) {
-  job::Inputs added;
-  std::optional<files::WrittenNames> outputs;
-  for (const auto& [name, input] : ledger.inputs().read()) {
-    if (input.kind != job::Input::Kind::listing) continue;
-    if (!outputs) {
-      outputs.emplace(input.path);
-      for (const std::string& path : outputs_of_all_runs(ledger, summary)) outputs->add(path, 1);
-    }
-    files::Names own;
-    std::ranges::set_difference(outputs->find(input.dataset), files::names_in(input),
-                                std::back_inserter(own));
-    if (!own.empty()) added[name] = files::listing_of(input.path, input.dataset, own);
-  }
-  return added;
-}
-
 void require_no_new_matches(const Ledger& ledger, const job::Summary& summary) {
-  job::Inputs added = matches_added(ledger, summary);
-  // A file that has taken an output's place may be the one that the job was looking for.
-  std::set<std::string> changed;
-  if (!added.empty())
-    for (const job::Output& write : files::no_longer_held(summary.contents))
-      if (write.dataset.empty()) changed.insert(files::entry_of(write.file.path));
+  std::optional<files::Footprint> own;  // What `exists` missed, the job may have gone on to write.
+  const auto is_own = [&](const job::Input& listing, const std::string& match) {
+    if (!own) {
+      own.emplace(listing.path, listing.path);
+      // A file that has taken an output's place may be the one that the job was looking for.
+      std::set<std::string> changed;
+      for (const job::Output& write : files::no_longer_held(summary.contents))
+        if (write.dataset.empty() && files::stamp_of(write.file.path).value != 0)
+          changed.insert(write.file.path);
+      for (const std::string& path : outputs_of_all_runs(ledger, summary))
+        if (!changed.contains(path)) own->add_write(path, 1);
+    }
+    return own->first_write(match) != 0;
+  };
   for (const auto& [name, input] : ledger.inputs().read()) {
     if (input.kind != job::Input::Kind::listing) continue;
-    const files::Names first = files::names_in(input), own = files::names_in(added[name]);
+    const files::Names first = files::names_in(input);
     for (const std::string& match : files::find_matches(input.path, input.dataset))
-      if (!std::ranges::binary_search(first, match) &&
-          (!std::ranges::binary_search(own, match) ||
-           changed.contains(files::entry_of(std::filesystem::path(input.path) / match))))
+      if (!std::ranges::binary_search(first, match) && !is_own(input, match))
         throw Refusal(fmt::format(
             "the job finished earlier without {}, which was not in {} when it looked. Its outputs "
             "are left as they are. To take that file in, start afresh with another --job",

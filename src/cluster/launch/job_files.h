@@ -32,8 +32,6 @@ job::Inputs outdated_inputs(const Request& request);
 
 /// Throws a Refusal if a finished job's `glob` or `exists` would now find another input.
 void require_no_new_matches(const Ledger& ledger, const job::Summary& summary);
-/// A list for each of the job's patterns, of the matches that only its own writes have added.
-job::Inputs matches_added(const Ledger& ledger, const job::Summary& summary);
 
 /// Comes before a finished job runs again. It may then write other files, but these stay its own.
 void remember_outputs(const Ledger& ledger, const job::Summary& summary);

@@ -60,7 +60,7 @@ void Interpreter::run_members(const tree::Loop& loop) {
 
 void Interpreter::note_write(const files::Location& location, files::Shape pending) {
   table_.add(location.path, files::part_written(location), {++writes_, std::move(pending)});
-  written_.add(location.path, writes_);
+  footprint_.add_write(location.path, writes_);
 }
 
 void Interpreter::refuse_other_members_file(const files::Location& location) const {

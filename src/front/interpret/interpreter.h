@@ -8,6 +8,7 @@
 #include <set>
 #include <span>
 
+#include "base/files/footprint.h"
 #include "base/files/lists.h"
 #include "base/files/shapes.h"
 #include "base/files/write_array.h"
@@ -178,7 +179,7 @@ class Interpreter {
       matrices_;  // The array in each .npz file, by `files::entry_of`.
   std::int64_t writes_ = 0;
 
-  files::WrittenNames written_{settings_.output_directory, settings_.input_directory};
+  files::Footprint footprint_{settings_.input_directory, settings_.output_directory};
   std::map<std::string, files::Names> listings_, lines_;  // By pattern, and by path.
   files::Lists lists_{folder()};
 };

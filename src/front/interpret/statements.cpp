@@ -273,6 +273,7 @@ Flow Interpreter::run(const tree::Write& stmt, Span) {
           ? files::for_array(files::locate(show(stmt.file.path), settings_.output_directory),
                              stmt.file.subject)
           : files::place_output(stmt.file.name, settings_.output_directory, settings_.bindings);
+  footprint_.expect_unsought(location.path);
   const std::string entry = files::entry_of(location.path);
   if (files::format_of(location) == files::Format::npz)
     files::expect_one_array_in_npz(location, std::exchange(matrices_[entry], location.name));

@@ -18,14 +18,17 @@ Interpreter::Flow Interpreter::run(const tree::Ask& stmt, Span span) {
 }
 
 files::Found Interpreter::search(const files::Search& search) {
-  const auto& [pattern, moment] = search;
-  for (const auto& [first, end] : moment.empty() ? members_writes_ : std::vector<Writes>())
-    if (const files::Names others = written_.find(pattern, first, end); !others.empty())
-      throw UserError(tree::looks_for_other_members_file(others[0]));
+  const std::string& pattern = search.pattern;
+  const std::optional<std::string> name = files::only_match(pattern);
+  if (const std::int64_t write = name ? footprint_.first_write(*name) : 0) {
+    for (const auto& [first, end] : members_writes_)
+      if (first < write && write <= end) throw UserError(tree::looks_for_other_members_file(*name));
+    return {{*name}};
+  }
   if (!listings_.contains(pattern))
     listings_[pattern] = files::find_matches(settings_.input_directory, pattern);
-  const std::int64_t writes = moment.empty() ? writes_ : moment[0];
-  return {files::united(listings_[pattern], written_.find(pattern, 0, writes)), {writes}};
+  if (!name && !search.version) footprint_.add_look(pattern, listings_[pattern]);
+  return {listings_[pattern]};
 }
 
 files::Lists::Folder Interpreter::folder() {

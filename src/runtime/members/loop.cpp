@@ -159,7 +159,7 @@ void Loop::apply(Contribution contribution) {
           refuse_other_members_file(opened, writes_before);
           if (opened.input) refuse_link_to_written(*opened.input);
         },
-        [&](Searched& searched) { refuse_other_members_file(searched, writes_before); },
+        [&](Searched& searched) { check_search(searched, writes_before); },
         [&](job::Input& input) {
           worker_.inputs.adopt_from(Rank(contribution.report.leader), input);
         },
@@ -199,15 +199,20 @@ void Loop::refuse_other_members_file(const Opened& opened, std::int64_t writes_b
                                 kernel::range_index(terms_->range, opened.member)));
 }
 
-void Loop::refuse_other_members_file(const Searched& searched, std::int64_t writes_before) {
-  if (position_.earlier_writes < 0) return;
-  const std::string name = dense::from_rank_0(worker_.team, [&] {
-    const auto names =
-        worker_.folder.written_between(searched.pattern, position_.earlier_writes, writes_before);
-    return names.empty() ? "" : names[0];
+void Loop::check_search(const Searched& searched, std::int64_t writes_before) {
+  const std::optional<std::string> name = files::only_match(searched.pattern);
+  if (name && position_.earlier_writes < 0) return;
+  const std::string error = dense::from_rank_0(worker_.team, [&]() -> std::string {
+    if (name) {
+      const std::int64_t write = worker_.folder.first_write(*name);
+      const bool is_anothers = position_.earlier_writes < write && write <= writes_before;
+      return is_anothers ? tree::looks_for_other_members_file(*name) : "";
+    }
+    worker_.folder.note_search(searched.pattern);
+    return "";
   });
-  if (name.empty()) return;
-  throw Trapped(tree::in_member(tree::looks_for_other_members_file(name), body_.boundary.index_name,
+  if (error.empty()) return;
+  throw Trapped(tree::in_member(error, body_.boundary.index_name,
                                 kernel::range_index(terms_->range, searched.member)));
 }
 

@@ -56,7 +56,7 @@ class Loop {
   void apply_to_values(const Report& report);
   void refuse_other_members_file(const Opened& opened, std::int64_t writes_before);
   void refuse_link_to_written(const files::Location& input);
-  void refuse_other_members_file(const Searched& searched, std::int64_t writes_before);
+  void check_search(const Searched& searched, std::int64_t writes_before);
   std::int64_t writes() const;
   void write(Wrote wrote);
   std::byte* place_of(const Slice& slice);

@@ -53,13 +53,11 @@ FileToRead MemberFiles::choose(Question question, const files::Location& as_outp
 
 files::Found MemberFiles::search(const files::Search& search) {
   Answer answer = ask_({.search = search});
-  if (search.moment.empty()) events_.emplace_back(Searched{member_, search.pattern});
   if (!answer.error.empty()) throw UserError(answer.error);
-  auto& [names, moment] = answer.found;
-  if (!search.moment.empty() && search.moment.size() <= moment.size())
-    return answer.found;  // It was first made outside the loop.
-  moment.push_back(search.moment.empty() ? events() : search.moment[moment.size()]);
-  return {files::united(names, written().find(search.pattern, 0, moment.back())), moment};
+  if (!search.version) events_.emplace_back(Searched{member_, search.pattern});
+  if (const auto name = files::only_match(search.pattern); name && footprint().first_write(*name))
+    return {{*name}};
+  return answer.found;
 }
 
 files::WriteTable MemberFiles::new_table() const {
@@ -74,8 +72,7 @@ files::WriteTable MemberFiles::whole_table(const std::string& path) {
 }
 
 const MemberFiles::Own& MemberFiles::own() {
-  const job::Job& job = worker_.job;
-  if (!own_) own_ = Own{new_table(), no_names_yet(worker_, job.output_directory)};
+  if (!own_) own_ = Own{new_table(), empty_footprint(worker_)};
   while (own_->events < events()) {
     const Event& event = events_[own_->events++];
     if (const auto* opened = std::get_if<Opened>(&event); opened && opened->intake)
@@ -86,7 +83,7 @@ const MemberFiles::Own& MemberFiles::own() {
     unfold(write->array_in(worker_.plan).element, stored);
     own_->table.add(write->location.path, files::part_written(write->location),
                     {own_->events, stored});
-    own_->names.add(write->location.path, own_->events);
+    own_->footprint.add_write(write->location.path, own_->events);
   }
   return *own_;
 }

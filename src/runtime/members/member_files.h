@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/files/footprint.h"
 #include "base/files/temporary.h"
 #include "base/files/write_table.h"
 #include "runtime/members/contribution.h"
@@ -31,7 +32,7 @@ class MemberFiles {
   /// For an `each` inside the member.
   void note_input(const files::Location& input);
   std::int64_t events() const { return std::ssize(events_); }
-  const files::WrittenNames& written() { return own().names; }
+  const files::Footprint& footprint() { return own().footprint; }
   const files::WriteTable& table() { return own().table; }
   /// Of that file alone, with the member's over the job's, whose writes have negative numbers.
   files::WriteTable whole_table(const std::string& path);
@@ -42,7 +43,7 @@ class MemberFiles {
   /// The member's writes among so many events. Each has its event's place for a number, from 1.
   struct Own {
     files::WriteTable table;
-    files::WrittenNames names;
+    files::Footprint footprint;
     std::int64_t events = 0;
   };
   const Own& own();

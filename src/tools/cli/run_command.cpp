@@ -19,6 +19,7 @@
 #include "front/interpret/interpret.h"
 #include "tools/cli/file_checks.h"
 #include "tools/cli/forecast.h"
+#include "tools/cli/glob_check.h"
 #include "tools/cli/law_check.h"
 #include "tools/cli/limits_of_loops.h"
 #include "tools/cli/program.h"
@@ -163,6 +164,7 @@ ExitStatus run_program(RunOptions options) {
   require_writable_outputs(program.tree, options.request.job.output_directory, program.bindings);
   const job::Job& job = options.request.job;
   options.request.require_sound_files = [&program, job] {
+    require_outputs_apart_from_patterns(program.tree, job, Outputs::to_files);
     require_replaceable_outputs(program.tree, job);
   };
   // A job that has begun may be past those writes, so it is checked only if another takes its

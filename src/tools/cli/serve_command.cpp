@@ -14,6 +14,7 @@
 #include "front/check/check.h"
 #include "front/tree/walk.h"
 #include "tools/cli/file_checks.h"
+#include "tools/cli/glob_check.h"
 #include "tools/cli/law_check.h"
 #include "tools/cli/program.h"
 #include "tools/resident/connection.h"
@@ -77,6 +78,7 @@ void require_sound_files(tree::Program program, const std::set<std::string>& giv
     const auto* read = std::get_if<tree::Read>(&statement.node);
     return read && given.contains(program.arrays[read->array].name);
   });
+  require_outputs_apart_from_patterns(program, job, Outputs::to_the_caller);
   require_replaceable_outputs(program, job);
 }
 
