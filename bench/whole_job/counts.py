@@ -32,28 +32,29 @@ def size_of(folder: Path) -> int:
 
 
 def file_calls(tessel: Tessel, inputs: Path, machines: int, workers: int, iterations: int) -> Counter[str]:
-    """Of one run of the main job. A request is an open or a forced stat of an input or an output, or of a folder of theirs."""
+    """Of one run of the main job. A request is an open or a forced stat of anything on the file server, which begins
+    three folders above `inputs`."""
     folder = tessel.directory / f"{workers}-on-{machines}"
-    logs, outputs, events = folder / "calls", folder / "outputs", folder / "events"
+    shared = inputs.parents[2]
+    logs, outputs, events = folder / "calls", inputs.with_name(f"outputs-{folder.name}"), folder / "events"
     logs.mkdir(parents=True)
     tessel(*yardstick.command(inputs, outputs, 1, iterations), "-n", workers, "--simulate-machines", machines, "--job", folder / "job",
            "--events", events, prefix=["strace", "-ff", "--seccomp-bpf", "-y", "-s", "0", "-o", logs / "of", "-e", f"trace={TRACED}"])
     counts = Counter(saves=len(events_in(events, "saved")), output_bytes=size_of(outputs))
     for name, arguments, result in traced_calls(logs):
-        place = "inputs" if str(inputs) in arguments else "outputs" if str(outputs) in arguments else ""
+        place = "outputs" if str(outputs) in arguments else "inputs" if str(shared) in arguments else ""
         if "/job/scratch/" in arguments:
             counts["scratch_bytes"] += max(result, 0) * ("write" in name)
             counts["scratch_syncs"] += "sync" in name
         elif place and "read" in name:
             counts[f"read_of_{place}"] += max(result, 0)
         elif place and ("AT_STATX_FORCE_SYNC" in arguments or (name.startswith("open") and "O_PATH" not in arguments)):
-            counts["requests"] += 1
             counts[f"requests_for_{place}"] += 1
     return counts
 
 
 def count_files(tessel: Tessel) -> dict[str, float]:
-    inputs = yardstick.generate("grid", tessel.directory / "inputs", [WIDTH])
+    inputs = yardstick.generate("grid", tessel.directory / "file-server" / "user" / "survey" / "inputs", [WIDTH])
     base, more_workers, more_machines = (file_calls(tessel, inputs, *shape, 2) for shape in ((2, 2), (2, 10), (10, 10)))
     saving = file_calls(tessel, inputs, 2, 4, 99)
     counts = {

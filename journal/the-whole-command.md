@@ -1,0 +1,37 @@
+# A model of the whole command
+
+**Problem.** The projection to 2,000 machines said 80 to 105 s, and counted only iterations and saves. A review then counted four million calls to the file server, and a start through one thread.
+No run that we can make shows those: 32 cores hide them, and virtual machines have no shared file system. So the measure had to come first.
+
+## Options
+| | |
+|---|---|
+| Fit costs to runs on separate machines (`bench/scaling.py`, now deleted) | It fitted the virtual machines' tunnels, was optimistic by up to 1.7 beyond its data, and could not follow a change to the code without new runs |
+| `max(C, N) + min(C, N) / 4 + H` | Within 4% on 96 machines, but the quarter is a guess at overlap, which is one of the things that we want to improve |
+| Scale up a tiny run's traced messages | Halos come out 70% too large, since small tiles are mostly surface |
+| **Count the build, and replay the real layout** | Chosen: `bench/whole_job/predict.py`. Counts do not drift on a busy host, and each change to the code moves its own term |
+
+## What it does
+- **Files.** The main job runs under `strace` as 2 workers on 2 machines, 10 on 2, and 10 on 10. The differences are the requests for each further worker and each further machine.
+  The files lie four folders deep on the supposed server, since every folder of a path is asked about.
+- **The coordinator.** Its main thread's processor time, less the median node's, on 64 machines: at the start, after a kill, and after its own death. Silence is timed.
+- **An iteration.** `count_balance` lays out the full-size grid with the product's own code, and cuts the halo with the product's own `cut_into_instalments`.
+  The routes of the sums and of the round are written again in `traffic.h` and `iteration.py`, so a change to those must be made there too.
+- **Saves** follow the bound of [the disk](the-disk.md), for the machine with the most cells.
+
+It leaves out crowded switches, the copies' share of the links, the slowest disk, a message's processor time, and the job's directory (a few files for each machine).
+Its options are guesses: 0.3 s to start workers, 1 ms a sync, 6 ms a histogram. The nodes' noise and the bytes swept for a cell are options too, and not counted.
+
+## The check
+All constants were fixed before the first comparison, and none was changed after it. `capped_links.py` runs 0.3.0 in namespaces with `tbf` on both ends of each link. One run each, answers checked, at a load of 70 to 85 on 32 cores:
+
+| Machines × workers | Grid | Link, Mb/s | No cap, ms | Modelled | Measured | Ratio |
+|---|---|--:|--:|--:|--:|--:|
+| 4 × 2 | 128³ | 20 | 17 | 108 | 107 | 1.01 |
+| 16 × 1 | 160³ | 20 | 20 | 149 | 190 | 0.78 |
+
+That tests the bytes and the order of the messages. It does not test latency, since this kernel has no `netem`, nor any term but the iteration.
+On 64 namespaces the capped job lost a machine to silence in both tries (5 and 20 Mb/s), so there is no figure. The cause was not found; the host's one table of neighbours holds 1,024 entries, and may be it.
+An independent prototype of the replay gave 6.8 ms and a weak efficiency of 66% for 0.3.0, where this gives 6.7 and 65%.
+
+**A wrong guess.** We had reckoned that 12% of a halo leaves while the sweep runs, from the mean face of 37 KB against the 48 KB that an instalment needs. The real cuts give 40%, since many faces are far above the mean.
