@@ -29,9 +29,11 @@ All constants were fixed before the first comparison, and none was changed after
 |---|---|--:|--:|--:|--:|--:|
 | 4 × 2 | 128³ | 20 | 17 | 108 | 107 | 1.01 |
 | 16 × 1 | 160³ | 20 | 20 | 149 | 190 | 0.78 |
+| 64 × 1 | 200³ | 20 | 37 | 157 | 155 | 1.02 |
 
 That tests the bytes and the order of the messages. It does not test latency, since this kernel has no `netem`, nor any term but the iteration.
-On 64 namespaces the capped job lost a machine to silence in both tries (5 and 20 Mb/s), so there is no figure. The cause was not found; the host's one table of neighbours holds 1,024 entries, and may be it.
+The first two rows had a queue of 8 MB on each link. With that, 64 machines twice lost one to silence, presumably as heartbeats waited in it, so the script now queues half a second.
+The coordinator's processor time is no true count: it was 3.0 ms for each machine at a load of 15, and 6.2 at 90.
 An independent prototype of the replay gave 6.8 ms and a weak efficiency of 66% for 0.3.0, where this gives 6.7 and 65%.
 
 **A wrong guess.** We had reckoned that 12% of a halo leaves while the sweep runs, from the mean face of 37 KB against the 48 KB that an instalment needs. The real cuts give 40%, since many faces are far above the mean.

@@ -27,7 +27,7 @@ PAYLOAD_SHARE = 1448 / (1514 + 66 / 2)  # Of the bytes on a link: TCP's headers,
 
 def cap(spaces: Namespaces, name: str, megabits: float) -> None:
     for holder, device in (spaces.machine(name), "wire"), (spaces.hub, f"to-{name}"):
-        words = f"tc qdisc add dev {device} root tbf rate {megabits}mbit burst 3200 limit 8m".split()
+        words = f"tc qdisc add dev {device} root tbf rate {megabits}mbit burst 3200 latency 500ms".split()
         subprocess.run([*spaces.enter(holder), *words], check=True, env=SYSTEM_PATH)
 
 
