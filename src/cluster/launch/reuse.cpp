@@ -79,7 +79,7 @@ bool is_taken_for_life(const Ledger& ledger, const Json& earlier) {
   if (earlier.value("checkpoints", false)) return !is_same_build || may_have_checkpoint(ledger);
   // Not every build notes that a finished job has had a restart point.
   return RestartPoints::has_had_one(*ledger.folder()) ||
-         (!is_same_build && ledger.folder()->has("summary.json"));
+         (!is_same_build && !has_used_keys(ledger) && ledger.folder()->has("summary.json"));
 }
 
 bool is_for_earlier_job(Request& request, const Json& earlier) {
