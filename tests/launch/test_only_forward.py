@@ -124,6 +124,14 @@ def test_its_limit_can_be_raised_although_its_user_has_moved_that(held, machines
     assert np.load(held.out / "u.npy")[0] == 310
 
 
+@on_one_and_on_two
+def test_it_does_write_one_again_that_it_has_kept_to_read_back(held, machines):
+    finish_after_a_save(held, machines, "tunable unused = 1\n" + WRITING.replace("k == 299", "k < 0") + 'read u from "first.npy"')
+    (held.out / "first.npy").unlink()
+    held.submit(*machines).wait()
+    assert np.load(held.out / "first.npy")[0] == 1
+
+
 def test_one_that_has_let_its_restart_point_go_names_any(held):
     finish_after_a_save(held, ONE_MACHINE)
     (held.out / "u.npy").unlink()

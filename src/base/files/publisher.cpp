@@ -413,6 +413,12 @@ void Publisher::publish_file(File& file) {
 
 void Publisher::replace(File& file, const std::vector<Placing>& steps) {
   const job::Output& last = *steps.back().write;
+  TESSEL_CHECK(!in_doubt_, "a file is replaced while the log's last entry is in doubt");
+  TESSEL_CHECK(!file.waits || is_finishing_, "an input is replaced before its job has finished");
+  for (const auto [write, has_values] : steps)
+    TESSEL_CHECK(!file.published.contains(write->dataset) ||
+                     file.published.at(write->dataset).number <= write->number,
+                 "a write is published over a later one");
   const auto now = file.awaited_stamp ? destinations_.look_at(last.file.path) : std::nullopt;
   Entry entry{destinations_.prepare({.steps = steps,
                                      .own_stamp = file.stamp,

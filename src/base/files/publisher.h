@@ -163,6 +163,8 @@ class Publisher {
 
   // After an error, any of these may be called again.
 
+  /// Reads the log, and settles its last entry. The others do that too, when they need to.
+  void recover();
   /// Publishes the writes that came before that iteration's end, but for those that wait.
   void publish(std::int64_t saved, Merging merging = Merging::when_due);
   /// For a job that cannot resume, and ends early: the same for all.
@@ -224,7 +226,6 @@ class Publisher {
 
   void bring_forward_those_before(const job::Output& write);
   void read_log();
-  void recover();
   void resolve_doubt();
   void believe(const Entry& entry);
   void admit_before(std::int64_t iteration);

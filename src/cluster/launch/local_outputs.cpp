@@ -19,7 +19,7 @@ LocalOutputs::LocalOutputs(const Request& request, std::string job, Display& dis
                                   : std::make_unique<files::PublishingLog>()) {
   files::Temporary::mark_all(job_);
   // Its last entry may be in doubt, and only the stage of a run that was killed can tell.
-  publisher_.logged_entries();
+  publisher_.recover();
 }
 
 void LocalOutputs::note_folder(const std::string& folder) {

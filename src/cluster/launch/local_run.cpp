@@ -144,7 +144,7 @@ class LocalRun {
       return {ExitStatus::try_later, is_superseded ? kSuperseded : kRemoved};
     }
     Outcome outcome = points_ ? conclude_with_points(*outcome_) : outputs_.conclude(*outcome_);
-    const bool needs_build = points_ && RestartPoints::needs_build(*request_.job_folder);
+    const bool needs_build = points_ && RestartPoints::is_any_in(*request_.job_folder);
     if (build_) build_->leave(needs_build ? BuildHold::Job::may_resume : BuildHold::Job::is_over);
     return outcome;
   }

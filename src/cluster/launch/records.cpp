@@ -74,7 +74,11 @@ std::optional<life::LastSave> Records::last_save() {
   if (is_scratch_cleared(request_, summary_) && request_.machines.launcher != Launcher::user &&
       request_.archive.empty())
     return std::nullopt;
-  return life::LastSave{point};
+  life::LastSave save{point};
+  if (has_kept_writes(ledger_))
+    for (const job::Output& write : summary_.contents)
+      if (write.is_kept) save.kept_writes.insert(write.number);
+  return save;
 }
 
 void Records::require_inputs_to_resume() {
@@ -102,6 +106,8 @@ void Records::require_inputs(Course course) {
   if (course == Course::resume) return require_inputs_to_resume();
   require_unchanged_inputs(request_, /*has_results=*/course == Course::show_log);
   if (!has_just_ended_) require_no_new_matches(ledger_, summary_);
+  if (course == Course::repeat_end && RestartPoints::is_any_in(*ledger_.folder()))
+    RestartPoints::require_use(request_);
   const Launcher launcher = request_.machines.launcher;
   if (course == Course::repeat_end &&
       (launcher == Launcher::none || launcher == Launcher::simulated) &&

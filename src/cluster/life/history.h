@@ -20,7 +20,7 @@ enum class Course {
 /// A finished job's last save or restart point. A job that never saved has its start.
 struct LastSave {
   job::Point point;
-  /// The numbers of the earlier writes whose files it keeps, since they were not yet published.
+  /// The numbers of the earlier writes whose files it keeps, to read back or to publish.
   std::set<std::int64_t> kept_writes;
 
   bool can_repeat(const job::Output& write) const {

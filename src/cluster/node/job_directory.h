@@ -1,7 +1,7 @@
 // What nodes and clients use of a job's directory:
 //
 //   keys/            from net::make_keys, before any node starts
-//   keys/restarts    how often the finished job has been run from the start again
+//   keys/restarts    how often the keys have been passed on to a new job in the same directory
 //   keys/borrowed    marks a copy that was made for one node, in its machine's temporary folder
 //   addresses/NAME   where each node, the coordinator and the client listen, and a later client may
 //   job.facts/       what has happened to the job; see life/facts.h
@@ -54,7 +54,7 @@ class JobDirectory {
   bool is_lost() const;
   /// Differs from job to job, because their keys do.
   const std::string& keys_name() const { return keys_name_; }
-  /// A job that is run from the start again keeps its keys, so that copies of them stay good. But
+  /// A new job in a used directory may keep its keys, so that copies of them stay good. But
   /// it has another name, so nothing on any disk is its own, and its earlier nodes are not heard.
   int restarts() const { return restarts_; }
   /// As the directory has it now, which may be more. As it was if that cannot be told.

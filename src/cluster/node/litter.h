@@ -29,7 +29,7 @@ void note_unfinished(const OwnFolder& store);
 /// lock of the new one, once there is one. `directory` is empty if this machine does not see it.
 std::optional<OwnFolder> occupy_again(const OwnFolder& store,
                                       const std::filesystem::path& directory);
-/// Removes the stores beside this one that its job had before it was run from the start again.
+/// Removes the stores beside this one of earlier jobs that had the same keys.
 void remove_earlier_stores(const OwnFolder& store, const JobDirectory& job);
 
 struct FoundStore {

@@ -67,6 +67,7 @@ class World : public Destinations, public PublishingLog {
   Candidate prepare(const Request& request) override {
     const job::Output& last = *request.steps.back().write;
     Candidate candidate{last.file};
+    if (now.contains(last.file.path)) candidate.old_stamp = now[last.file.path].stamp;
     step();
     if (!last.dataset.empty() || !request.may_use_up) {
       Contents copy =
@@ -370,6 +371,25 @@ TEST_F(Publishing, WhatTheUserHasTakenIsNamedAtTheEnd) {
       publisher.word_of_departed(program.list(3)),
       AllOf(HasSubstr("no longer there: moved"), HasSubstr("it: changed"), Not(HasSubstr("left"))));
   EXPECT_EQ(world.renames.size(), 3);
+}
+
+TEST(Publisher, DoesNotTakeACandidateThatWasClearedAwayForPublished) {
+  for (int fault_at = 0; fault_at < 20; ++fault_at) {
+    World world;
+    Program program;
+    program.add("survey.h5", "/model");
+    world.put_users_file("survey.h5", "/picks");
+    const std::vector<job::Output> writes = program.run(world, 0, 1);
+    world.fault_at = fault_at;
+    try {
+      Publisher(world, world).finish(writes);
+    } catch (const Killed&) {
+      std::erase_if(world.now, [](const auto& file) { return file.first != "survey.h5"; });
+      world.stage(writes[0]);  // From a restart point.
+      Publisher(world, world).finish(writes);
+    }
+    EXPECT_EQ(world.now["survey.h5"]["/model"], 1) << "killed at step " << fault_at;
+  }
 }
 
 }  // namespace

@@ -109,13 +109,13 @@ bool RestartPoints::is_one_in(const OwnFolder& job_folder) {
   return found && found->has(kRecord);
 }
 
-bool RestartPoints::needs_build(const OwnFolder& job_folder) {
+bool RestartPoints::is_any_in(const OwnFolder& job_folder) {
   const std::optional<OwnFolder> found = job_folder.find_folder(kFolder);
   return found && (found->has(kRecord) || found->has(kLast));
 }
 
 bool RestartPoints::has_had_one(const OwnFolder& job_folder) {
-  return needs_build(job_folder) || job_folder.has(kEnded);
+  return is_any_in(job_folder) || job_folder.has(kEnded);
 }
 
 void RestartPoints::require_use(const Request& request) try {
@@ -145,8 +145,7 @@ void RestartPoints::retire(const Request& request) {
 
 std::optional<life::LastSave> RestartPoints::last_of(const Request& request) {
   if (!has_had_one(*request.job_folder)) return life::LastSave{};
-  if (!needs_build(*request.job_folder)) return std::nullopt;
-  require_use(request);
+  if (!is_any_in(*request.job_folder)) return std::nullopt;
   const RestartPoint point = read_point(*request.job_folder, portable_terms_hash(request));
   life::LastSave save{point.id.point()};
   // A staged file's name begins with its write's number.

@@ -47,8 +47,8 @@ class RestartPoints {
   static constexpr char kFolder[] = "restart.point";
   static bool is_one_in(const OwnFolder& job_folder);
   static bool has_had_one(const OwnFolder& job_folder);
-  /// Whether the job may go on from a point, which only its own build can.
-  static bool needs_build(const OwnFolder& job_folder);
+  /// Also the last one of a job that has finished.
+  static bool is_any_in(const OwnFolder& job_folder);
 
   /// Throws a Refusal unless the request's job can go on from its point.
   static void require_use(const Request& request);

@@ -11,7 +11,7 @@ FakeRun::End FakeRun::run(const life::Values& values) {
   const life::JobState found = book_.begin(run_, chance_.draw(), /*is_on_network=*/false);
   turn_ = found.turn + 1;
   if (!is_on_one_machine_) directory_.log.resize(directory_.synced_lines);
-  publisher_.logged_entries();  // As in LocalOutputs, while the last run's stage is there.
+  publisher_.recover();  // As in LocalOutputs, while the last run's stage is there.
   project_.keep_counts(publisher_);
   if (!resume(values)) return End::paused;
   if (found.finish) book_.add(run_, life::Reopened{turn_}, Durability::synced);
