@@ -1,5 +1,7 @@
 # One history
 
+Running from the start and taking files back, which much of this describes, have since been [replaced by rules](only-forward.md).
+
 **Problem.** A search of 074b70fd found no byte changed by plain faults, but 46 bugs in what surrounds them: a tunable, a second command, a copy, a move, an upgrade.
 Lines, files and restart points each had their own idea of how far a job had come, and a job on one machine had a second, weaker copy of the keeper's rules.
 

@@ -54,14 +54,14 @@ def test_a_loop_of_scalars_resumes_from_inside(tessel, loop):
     assert (tessel.directory / "out/h.npy").read_bytes() == (tessel.directory / "h.npy").read_bytes()
 
 
-def test_a_lower_step_mends_a_slow_trip_that_has_gone_wrong(tessel):
+def test_a_lower_step_is_refused_for_a_slow_trip_that_has_gone_wrong(tessel):
     program = write(tessel, """tunable step = 2
         var u: [0..1] int
         iterate pass in 0..1 { for k in 0..80 { u += step; assert nap(50000 * (step - 1)) == 0 }; assert sum(u) <= 80 }
         print sum(u)""")
     command = ["run", program, "-n", 2, "--save-period", 1, *SAVED]
     tessel(*command, status=1)
-    assert tessel(*command, "--set", "step=1").stdout == "80\n"
+    assert "inside the trip that failed" in tessel(*command, "--set", "step=1", status=75).stderr
 
 
 def test_also_if_the_trip_reads_it_only_at_its_start(tessel):
@@ -75,7 +75,7 @@ def test_also_if_the_trip_reads_it_only_at_its_start(tessel):
         print sum(u)""")
     command = ["run", program, "-n", 2, "--save-period", 1, *SAVED]
     tessel(*command, status=1)
-    assert tessel(*command, "--set", "step=1").stdout == "160\n"
+    assert "inside the trip that failed" in tessel(*command, "--set", "step=1", status=75).stderr
 
 
 UNDERRATED = """param work = 1000000

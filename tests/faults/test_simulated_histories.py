@@ -22,6 +22,7 @@ PLANTED = {
     "a finished job never repeats its end": ("life", "history.cpp", "save && save->can_repeat(write)", "false", "could go on was refused"),
     "a lost output passes for published": ("life", "history.cpp", "if (!lost.empty())", "if (false)", "without a result"),
     "a job is applied to its own result": ("life", "history.cpp", "records_.require_inputs(Course::repeat_end);", "", "own result"),
+    "a change that was made is placed again": ("life", "changes.cpp", "if (std::exchange(changes[i].is_placed, true)) continue;", "changes[i].is_placed = true;", "thrown away"),
     "a restored output directory passes": (PUBLISHER, "publisher.cpp", "*found < known->second", "false", "without a result"),
 }
 
@@ -37,7 +38,7 @@ def test_no_history_breaks_a_rule():
 
 @pytest.mark.parametrize("seed", [9_704, 19_571, 1_000_612, 1_020_734, 1_033_387,
                                   10_051_174, 10_075_026, 10_122_579, 10_594_757, 20_156_730, 20_292_313, 30_328_592, 50_000_798, 50_003_962,
-                                  60_187_000, 60_605_996, 70_330_539, 70_366_547])
+                                  60_187_000, 60_605_996, 70_330_539, 70_366_547, 80_003_835, 80_259_281])
 def test_nor_does_one_that_did(seed):
     assert simulate(SIMULATOR, seed, 1).returncode == 0
 

@@ -391,14 +391,14 @@ def test_a_run_from_the_start_does_not_find_its_own_result(tessel, tmp_path, mac
     assert run(tessel, *machines).stdout == "3\n" and np.load(tmp_path / "first.npy")[0] == 0
 
 
-def test_that_a_job_would_meet_its_own_result_goes_by_what_it_will_read(tessel, tmp_path):
-    tessel.write(UPDATING)
-    for name, value in ("a", 0), ("b", 1):
-        (tmp_path / name).mkdir()
-        np.save(tmp_path / name / "model.npy", np.full(4, float(value)))
-    for name, total in ("a", 60), ("b", 61):
-        assert run(tessel, "--input", name, "--output", name).stdout == f"{total}\n"
-    assert "b/model.npy" in run(tessel, "--input", "b", "--output", "c", status=75).stderr
+def test_a_mistyped_command_does_not_make_a_job_forget_that_it_has_replaced_its_input(tessel, tmp_path):
+    tessel.write("param step = 1\n" + UPDATING)
+    np.save(tmp_path / "model.npy", np.zeros(4))
+    run(tessel)
+    assert "replaced the input" in run(tessel, "--set=step=2", status=75).stderr
+    assert run(tessel).stdout == "60\n" and np.load(tmp_path / "model.npy")[0] == 60
+    np.save(tmp_path / "model.npy", np.zeros(4))
+    assert run(tessel, "--set=step=2").stdout == "60\n"
 
 
 def test_a_while_on_one_machine_goes_on_when_its_limit_is_raised(held):

@@ -317,14 +317,6 @@ std::string name_of_build_hold(const Request& request) {
   return fmt::format("{}.{}", folder.read("job.id").value_or(""), status ? status->st_ino : 0);
 }
 
-bool is_same_computation(const Request& request, const Json& earlier) {
-  const auto fixed_part = [&](Json description) {
-    for (const std::string& name : request.tunables) description["parameters"].erase(name);
-    return std::pair(description.at("program_hash"), description.at("parameters"));
-  };
-  return fixed_part(describe(request)) == fixed_part(earlier);
-}
-
 bool has_same_terms(Request request, const Json& running) {
   try {
     settle(request, running, Approach::attach);

@@ -67,8 +67,6 @@ int tiles_if_new(const Request& request);
 void settle(Request& request, const std::optional<Json>& earlier = std::nullopt,
             Approach approach = Approach::resume);
 
-/// Whether it has the same program and the same `param`s, whatever its options and its build.
-bool is_same_computation(const Request& request, const Json& earlier);
 /// Whether the command could attach to a run with these terms.
 bool has_same_terms(Request request, const Json& running);
 

@@ -41,12 +41,10 @@ bool asks_for_more(const Request& request, const Json& earlier) {
                      (request.job.profile && summary->steps.empty()));
 }
 
-/// Another option must not apply a program to its own result.
-void require_first_inputs(const Request& request, const Json& earlier) {
+/// The next command but one could otherwise apply a program to its own result.
+void require_first_inputs(const Request& request) {
   const Ledger ledger(request.job_folder);
-  if (!ledger.finished_as() || !is_same_computation(request, earlier) ||
-      places_after_move(request, earlier).input != request.job.input_directory)
-    return;
+  if (!ledger.finished_as()) return;
   job::Inputs results =
       changed_among(replaced_inputs(ledger, ledger.summary().value_or(job::Summary{})), request);
   results.merge(unchanged_among(lengthened_inputs(ledger)));
@@ -117,7 +115,7 @@ void begin_another_job(Request& request, const std::optional<Json>& earlier, boo
   request.require_sound_files();
   if (is_same_build) {
     node::note_places(*ledger.folder(), places_in(*earlier), places_after_move(request, *earlier));
-    require_first_inputs(request, *earlier);
+    require_first_inputs(request);
   }
   // Without job.json it may be what is left of a copy, and list the places of its original.
   if (!earlier) node::OutputPlaces(ledger.folder()).clear();

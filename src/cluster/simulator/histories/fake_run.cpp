@@ -72,8 +72,9 @@ void FakeRun::make_due_changes() {
   program_.tune(changes_);
   for (; reported_ < program_.made().size(); ++reported_) {
     job::Change& change = changes_.at(reported_);
-    if (!std::exchange(change.applied, program_.made()[reported_].applied))
-      life::record_change(book_, reported_, change);
+    if (std::exchange(change.applied, program_.made()[reported_].applied)) continue;
+    historian_.known.closing_from.reset();
+    life::record_change(book_, reported_, change);
   }
 }
 
@@ -131,6 +132,7 @@ FakeRun::End FakeRun::end(End how) {
   const std::int64_t iteration = program_.iteration();
   const std::int64_t lasting = how == End::done ? lines_by_iteration_ : saved_.lines;
   if (how != End::stopped) historian_.let_stand(lasting);
+  if (how == End::done) historian_.known.closing_from = lasting;
   directory_.synced_lines = directory_.log.size();
   const std::int64_t printed = std::ssize(program_.lines());
   if (how != End::stopped && (printed == lasting || printed == std::ssize(directory_.log)))

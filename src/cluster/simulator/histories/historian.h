@@ -35,11 +35,13 @@ class Historian {
   /// What goes back with the job's directory, if that is restored.
   struct Knowledge {
     std::vector<std::uint64_t> lines;  // That were shown, and must stand.
-    life::Values values;               // That the job is sure to have been given.
-    std::int64_t saved = 0;            // It must not go back beyond this.
-    FakeFiles results;                 // Of the last success, while no change has followed.
-    bool is_finished = false;          // No worker has started since that.
-    bool has_seen_end = false;         // The same, whatever the user has done since.
+    /// Where those of a finish begin, until a change is made. A repeated end shows them again.
+    std::optional<std::size_t> closing_from;
+    life::Values values;        // That the job is sure to have been given.
+    std::int64_t saved = 0;     // It must not go back beyond this.
+    FakeFiles results;          // Of the last success, while no change has followed.
+    bool is_finished = false;   // No worker has started since that.
+    bool has_seen_end = false;  // The same, whatever the user has done since.
   } known;
   std::set<std::string> removed;  // By the user, before the job had finished. It must name them.
   /// Outputs have been restored in a way that no count shows. A job need then only name those it

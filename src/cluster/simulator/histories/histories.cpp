@@ -108,6 +108,7 @@ class Story {
   std::optional<life::Course> take_up(const life::Values& values) {
     const Historian::Knowledge known = historian_.known;
     wish(values);
+    if (known.closing_from) historian_.let_stand(*known.closing_from);
     const life::JobState facts = project_.book.state();
     const job::Changes changes = life::changes_in(project_.book);
     const FakeDirectory before = project_.directory;
@@ -152,13 +153,14 @@ class Story {
   }
 
   /// Whether a finished job may be unable to make its results again. That takes a write from before
-  /// the last save, which the user has removed or an earlier end has replaced; or a lost save.
+  /// the last save, which the user has taken away or an earlier end has replaced; or a lost save.
   bool may_lack_results(const job::Changes& changes) {
-    if (restored_ != 0 || !project_.last_save()) return true;
+    if (!project_.last_save() || (restored_ != 0 && !project_.has_lines_of_end())) return true;
     return std::ranges::any_of(project_.directory.summary.contents, [&](const job::Output& write) {
       const std::string& path = write.file.path;
       return !project_.holds(write) && write.iteration < project_.directory.last_save &&
-             (ever_removed_.contains(path) || (path == "out/latest" && !changes.empty()));
+             (restored_ != 0 || ever_removed_.contains(path) ||
+              (path == "out/latest" && !changes.empty()));
     });
   }
 
@@ -221,7 +223,7 @@ class Story {
       note(fmt::format("RESTORES THE DIRECTORY of backup {}", &backup - backups_.data()));
       project_.shelf->files() = backup.facts;
       project_.directory = backup.directory;
-      historian_.known = {.lines = backup.known.lines};
+      historian_.known = {.lines = backup.known.lines, .closing_from = backup.known.closing_from};
       for (const std::string& path : ever_removed_) historian_.removed.insert(path);
     }
     if ((parts & kStores) != 0) {
