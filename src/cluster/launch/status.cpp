@@ -101,7 +101,7 @@ Json health_json(const protocol::Health& health) {
   return {{"starved", health.starved},           {"loop_s", health.loop_s},
           {"disk_busy", health.disk_busy},       {"held", health.held},
           {"round_trip_s", health.round_trip_s}, {"wake_s", health.wake_s},
-          {"lost_share", health.lost_share}};
+          {"lost_share", health.lost_share},     {"working", health.working}};
 }
 
 Json machine_json(const protocol::Status::Machine& machine) {
@@ -121,6 +121,7 @@ Json machine_json(const protocol::Status::Machine& machine) {
           {"address", machine.address},
           {"slow", machine.slowness ? name_of(machine.slowness->resource) : ""},
           {"evidence", machine.slowness ? machine.slowness->evidence : ""},
+          {"cost_s", std::round(10 * machine.cost_s) / 10},
           {"gauges", machine.health ? health_json(*machine.health) : Json::object()}};
 }
 
@@ -243,6 +244,8 @@ std::string status_text(const Json& status) {
         "  {:<16} pid {:<8} {:<12} {:<12} {}\n", machine.value("name", ""), machine["pid"].dump(),
         workers ? fmt::format("{} worker{}", workers, workers > 1 ? "s" : "") : "idle",
         machine["coordinator"] ? "coordinator" : "", machine.value("scratch", ""));
+    if (const double cost_s = machine.value("cost_s", 0.0); cost_s >= 1)
+      text += fmt::format("    has cost the job {:.0f} s of late\n", cost_s);
     if (machine["slow"] != "") text += fmt::format("    slow: {}\n", machine.value("evidence", ""));
     text += stalls_text(machine["workers"]);
   }

@@ -114,7 +114,8 @@ void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::B
                     .shared = {board.descriptor(), memory.descriptor()},
                     .cores = epoch_->cores.cores},
       rank_of(0), Supervisor::Handlers{std::bind_front(&Crew::hear, this)});
-  for (int pid : epoch_->workers->pids()) epoch_->gauges.add_worker(pid);
+  for (int index = 0; index < count; ++index)
+    epoch_->gauges.add_worker(epoch_->workers->pids()[index], board.vitals(index));
 }
 
 void Crew::hear(int index, WorkerMessage message) {

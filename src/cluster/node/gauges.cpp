@@ -19,7 +19,7 @@
 namespace tessel::node {
 namespace {
 
-constexpr std::size_t kSeconds = 3;  // That a reading covers.
+constexpr std::size_t kSeconds = 2;  // That a reading covers.
 
 double seconds_on(clockid_t clock) {
   timespec now{};
@@ -76,10 +76,10 @@ void Gauges::note_round_trip(const std::string& other, std::chrono::duration<dou
   constexpr double kLateS = 0.05;
   Sample::Trips& trips = running_.trips[other];
   ++trips.all;
-  keep_best(running_.round_trip_s, time.count());
+  trips.total_s += time.count();
   if (time.count() <= kLateS) return;
   ++trips.late;
-  close_look_until_ = running_.ticks + kSeconds * protocol::ticks::second;
+  close_look_until_ = running_.ticks + 3 * protocol::ticks::second;
 }
 
 int Gauges::round_trips_due() const {
@@ -104,31 +104,30 @@ void Gauges::tick(bool held) {
 
 void Gauges::take_sample() {
   Sample& sample = samples_.emplace_back(running_);
-  running_.round_trip_s = 0;
   running_.trips.clear();
-  sample.has_stopped_worker = std::ranges::any_of(workers_, is_stopped);
+  sample.has_stopped_worker = std::ranges::any_of(workers_, is_stopped, &Worker::pid);
   sample.time_s = seconds_on(CLOCK_MONOTONIC);
   sample_processors(sample);
   std::map<std::string, double> tcp = tcp_counts();
   sample.sent = tcp["OutSegs"];
-  // Only losses that took a timer to notice. Healthy links resend much else: segments that were
-  // merely late, bursts that overran a buffer, and calls to machines that are down.
-  sample.lost = tcp["TCPLossProbeRecovery"] + tcp["TCPTimeouts"] - tcp["TCPSpuriousRTOs"] -
-                tcp["TCPSynRetrans"];
+  // Only losses that took a timer to notice, and were then mended. Healthy links resend much else:
+  // segments that were merely late, bursts that overran a buffer, and all that goes to the dead.
+  sample.lost = tcp["TCPLossProbeRecovery"];
   for (int i = 0; i < 2; ++i) keep_best(sample.loop_s, time_a_loop());
 
   // The workers may have started since the first sample.
-  std::erase_if(samples_, [&](auto& old) { return old.queued_s.size() != workers_.size(); });
-  if (samples_.size() <= kSeconds) return;
+  std::erase_if(samples_, [&](auto& old) { return old.workers.size() != workers_.size(); });
+  if (samples_.size() < 2) return;
   health_ = health_between(samples_.front(), samples_.back());
-  samples_.pop_front();
+  if (samples_.size() > kSeconds) samples_.pop_front();
 }
 
 void Gauges::sample_processors(Sample& sample) const {
   sample.own_s = seconds_on(CLOCK_PROCESS_CPUTIME_ID);
   std::tie(sample.node_queued_s, sample.node_turns) = time_in_run_queue("thread-self");
-  for (pid_t pid : workers_) {
-    sample.queued_s.push_back(time_in_run_queue(std::to_string(pid)).first);
+  for (const auto& [pid, vitals] : workers_) {
+    sample.workers.push_back(
+        {time_in_run_queue(std::to_string(pid)).first, vitals->iterated_s, vitals->waited_s});
     if (clockid_t clock; ::clock_getcpuclockid(pid, &clock) == 0) sample.own_s += seconds_on(clock);
   }
   const cpu_set_t allowed = allowed_threads();
@@ -152,7 +151,7 @@ void Gauges::sample_processors(Sample& sample) const {
 double Gauges::starvation_between(const Sample& first, const Sample& last) const {
   double queued_s = 0;
   for (std::size_t i = 0; i < workers_.size(); ++i)
-    queued_s = std::max(queued_s, last.queued_s[i] - first.queued_s[i]);
+    queued_s = std::max(queued_s, last.workers[i].queued_s - first.workers[i].queued_s);
   const cpu_set_t allowed = allowed_threads();
   const int cores = std::max(1, CPU_COUNT(&allowed));
   const double seconds = last.time_s - first.time_s;
@@ -164,21 +163,37 @@ double Gauges::starvation_between(const Sample& first, const Sample& last) const
                            stolen_s / std::max(seconds, used_s + stolen_s));
 }
 
-float Gauges::share_of_late_trips() const {
+float Gauges::work_between(const Sample& first, const Sample& last) const {
+  double most = 0;
+  for (std::size_t i = 0; i < workers_.size(); ++i) {
+    const double iterated_s = last.workers[i].iterated_s - first.workers[i].iterated_s;
+    if (iterated_s <= 0) return health_ ? health_->working : 0;
+    most = std::max(most, 1 - (last.workers[i].waited_s - first.workers[i].waited_s) / iterated_s);
+  }
+  return float(most);
+}
+
+void Gauges::add_round_trips(protocol::Health& health) const {
   std::map<std::string, Sample::Trips> links;
   for (auto sample = samples_.begin() + 1; sample != samples_.end(); ++sample) {
     for (const auto& [other, trips] : sample->trips) {
       links[other].all += trips.all;
       links[other].late += trips.late;
+      links[other].total_s += trips.total_s;
     }
   }
+  if (links.empty()) return;
   Sample::Trips sum, worst;
+  std::vector<double> means_s;
   for (const auto& [other, trips] : links) {
     sum.all += trips.all;
     sum.late += trips.late;
     if (trips.late > worst.late) worst = trips;
+    means_s.push_back(trips.total_s / trips.all);
   }
-  return float(sum.late - worst.late) / std::max(1, sum.all - worst.all);
+  health.late = float(sum.late - worst.late) / std::max(1, sum.all - worst.all);
+  std::ranges::sort(means_s);
+  health.round_trip_s = float(means_s[(means_s.size() - 1) / 2]);
 }
 
 protocol::Health Gauges::health_between(const Sample& first, const Sample& last) const {
@@ -193,16 +208,16 @@ protocol::Health Gauges::health_between(const Sample& first, const Sample& last)
                           .wake_s = float(wake_between(first, last)),
                           .lost_per_s = float(lost / seconds),
                           .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
-  health.late = share_of_late_trips();
+  add_round_trips(health);
+  health.working = work_between(first, last);
+  health.age_s = std::chrono::duration<float>(std::chrono::steady_clock::now() - began_).count();
   // A node that is stopped misses its ticks. So does one that waits for a processor.
   const double awake_s =
       gain(&Sample::ticks) / protocol::ticks::second + gain(&Sample::node_queued_s);
   const double stopped = std::ranges::count(samples_, true, &Sample::has_stopped_worker);
   health.still = std::max(1 - awake_s / seconds, stopped / samples_.size());
-  for (auto sample = samples_.begin() + 1; sample != samples_.end(); ++sample) {
+  for (auto sample = samples_.begin() + 1; sample != samples_.end(); ++sample)
     keep_best(health.loop_s, sample->loop_s);
-    keep_best(health.round_trip_s, sample->round_trip_s);
-  }
   return health;
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/node/activity.h"
+#include "cluster/node/workers/board.h"
 #include "cluster/protocol/health.h"
 
 namespace tessel::node {
@@ -20,7 +21,7 @@ class Gauges {
   Gauges(const Activity& disk, int threads)
       : disk_(disk), bytes_before_(disk.bytes), threads_(threads) {}
 
-  void add_worker(pid_t pid) { workers_.push_back(pid); }
+  void add_worker(pid_t pid, const Board::Vitals& vitals) { workers_.push_back({pid, &vitals}); }
   /// To be called every `protocol::kTickLength`. `held` says that the workers wait for a save.
   void tick(bool held);
   void note_round_trip(const std::string& other, std::chrono::duration<double> time);
@@ -30,33 +31,45 @@ class Gauges {
   const std::optional<protocol::Health>& health() const { return health_; }
 
  private:
-  /// Running totals at the end of one second, and the best times within it.
+  /// Running totals at the end of one second, and what was timed within it.
   struct Sample {
     double time_s = 0, sent = 0, lost = 0;  // The latter are of TCP.
     // Of the node's processors: in use, in use by the job, and taken by other virtual machines.
     double used_s = 0, own_s = 0, stolen_s = 0;
     double node_queued_s = 0, node_turns = 0;  // Of the node's own thread.
-    std::vector<double> queued_s;              // For each worker, while it was ready to run.
+    struct Worker {
+      double queued_s = 0;  // While it was ready to run.
+      double iterated_s = 0, waited_s = 0;
+    };
+    std::vector<Worker> workers;
     int ticks = 0, busy_ticks = 0, held_ticks = 0;
-    float loop_s = 0, round_trip_s = 0;  // 0 for none.
+    float loop_s = 0;
     struct Trips {
       int all = 0, late = 0;
+      double total_s = 0;
     };
     std::map<std::string, Trips> trips;  // Within it, by the machine at the other end.
     bool has_stopped_worker = false;
+  };
+
+  struct Worker {
+    pid_t pid;
+    const Board::Vitals* vitals;
   };
 
   void take_sample();
   void sample_processors(Sample& sample) const;
   double starvation_between(const Sample& first, const Sample& last) const;
   static double wake_between(const Sample& first, const Sample& last);
-  float share_of_late_trips() const;
+  float work_between(const Sample& first, const Sample& last) const;
+  void add_round_trips(protocol::Health& health) const;
   protocol::Health health_between(const Sample& first, const Sample& last) const;
 
   const Activity& disk_;
   std::uint64_t bytes_before_;
   int threads_;
-  std::vector<pid_t> workers_;
+  std::vector<Worker> workers_;
+  std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
   int close_look_until_ = 0;  // In ticks.
   Sample running_;
   std::deque<Sample> samples_;

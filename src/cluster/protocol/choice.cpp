@@ -339,7 +339,8 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
 
   Machines usable;
   for (const Candidate& one : Candidates(fit.all).first(fit.holders)) usable.push_back(one.profile);
-  auto seating = seat_machines(job, now.epoch, usable, choice.sources, now.coordinator);
+  auto seating =
+      seat_machines(job, now.epoch, usable, choice.sources, now.coordinator, now.last_resorts);
   if (!seating) {
     return Shortage{
         fmt::format("{}{} processes need {} machines and only {} can be used; add one with `tessel "

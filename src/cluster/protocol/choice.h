@@ -49,6 +49,7 @@ struct Circumstances {
   bool is_contested = false;
   /// A machine that is missing may have a save of which the client could not hear.
   bool has_missed_saves = false;
+  std::set<Peer> last_resorts;  // As in `Accounts`.
 };
 
 struct Voter {

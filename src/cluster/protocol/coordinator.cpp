@@ -22,7 +22,8 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
       iteration_(takeover.iteration),
       furthest_saved_(takeover.saved.iteration),
       archiving_(takeover.archiving),
-      needs_(takeover.needs) {
+      needs_(takeover.needs),
+      accounts_(std::move(takeover.accounts)) {
   const std::optional<Record>& record = takeover.hard_state.record;
   occasion_ = takeover.predecessor             ? Occasion::succession
               : record && record->revision > 0 ? Occasion::restart
@@ -35,6 +36,7 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
   if (takeover.predecessor && takeover.predecessor->failure) {
     last_loss_ = now_;
     pacer_.note_failure(0);
+    accounts_.charge_loss(takeover.predecessor->machine);
     clients_.tell({Event::Kind::failed, iteration_, *takeover.predecessor->failure});
   }
   // Thousands of handshakes at once would all end together, seconds later, and leave no time for
@@ -127,7 +129,7 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   call_more(1);
   contacts_.insert(peer);
   if (!join.profile.caveat.empty()) clients_.tell({Event::Kind::notice, 0, join.profile.caveat});
-  if (join.profile.resigned) stragglers_.bench(peer, *join.profile.resigned, now_);
+  if (join.profile.resigned) accounts_.include(*join.profile.resigned);
   deafness_.is_ruled_out |= join.profile.resigned.has_value();
   deafness_.signs += deafness_.silenced.erase(peer);
   followers_[peer] = {.profile = std::move(join.profile),
@@ -270,6 +272,7 @@ void Coordinator::drop(const Peer& peer, const std::string& why) {
   if (gone.mapped().silence >= ticks::recent)
     name_if_lossy(gone.mapped(), "It has now fallen silent");
   last_loss_ = now_;
+  if (leader() && leader()->is_holder(peer)) accounts_.charge_loss(gone.mapped().profile.name);
   if (preparing()) {
     preparing()->unanswered.erase(peer);
     preparing()->promises.erase(peer);
@@ -283,6 +286,7 @@ void Coordinator::tick() {
   ++now_;
   ++archiving_.age;
   clients_.tick();
+  if (now_ % ticks::second == 0) accounts_.pass_a_second();
   std::vector<Peer> silent;
   for (auto& [peer, follower] : followers_) {
     if (++follower.silence >= ticks::silence) silent.push_back(peer);
@@ -325,6 +329,7 @@ void Coordinator::heartbeat() {
   const Heartbeat heartbeat = make_heartbeat();
   Heartbeat for_heirs = heartbeat;
   for_heirs.failures_s = pacer_.failures(double(now_) / ticks::second);
+  for_heirs.accounts = accounts_;
   std::set<Peer> heirs;
   if (const Leader* epoch = leader()) {
     for (int seat : epoch->roster().heirs()) heirs.insert(epoch->roster().seats.at(seat).peer);
@@ -393,9 +398,10 @@ Status Coordinator::status() const {
          .coordinator = peer == self_,
          .workers = leader() ? leader()->workers_of(peer) : std::vector<Status::Worker>(),
          .health = follower.reply.health,
-         .stalls = follower.reply.stalls});
-    if (const Slowness* slowness = stragglers_.slowness_of(peer, now_))
-      status.machines.back().slowness = *slowness;
+         .stalls = follower.reply.stalls,
+         .cost_s = accounts_.of(profile.name).total_s()});
+    if (accounts_.is_slow(profile.name))
+      status.machines.back().slowness = accounts_.of(profile.name).slowness;
   }
   std::ranges::sort(status.machines, natural_less, &Status::Machine::name);
   return status;

@@ -22,14 +22,15 @@
 #include "cluster/protocol/crash_loops.h"
 #include "cluster/protocol/leader.h"
 #include "cluster/protocol/salvage.h"
-#include "cluster/protocol/stragglers.h"
 #include "cluster/protocol/suspects.h"
+#include "cluster/protocol/trials.h"
 
 namespace tessel::protocol {
 
 /// The coordinator that a node followed last.
 struct Predecessor {
   std::optional<std::string> failure;  // Nothing if it resigned.
+  std::string machine;
 };
 
 /// What a node brings along when it starts to coordinate.
@@ -47,6 +48,7 @@ struct Takeover {
   Archiving archiving;
   Needs needs;
   std::vector<double> failures_s;
+  Accounts accounts;
 };
 
 /// Watches the nodes that follow it, gathers their promises for an epoch, and does so again after
@@ -67,7 +69,7 @@ class Coordinator {
   LastWord last_word() const;
 
   /// Set when its own machine holds the job back. Its node should then have it give way.
-  const std::optional<Benched>& resignation() const { return resignation_; }
+  const std::optional<Accounts>& resignation() const { return resignation_; }
 
   /// Ignores messages that are not meant for a coordinator.
   void receive(const Peer& from, Message message);
@@ -120,7 +122,8 @@ class Coordinator {
     Muster muster;
     Ticks since, stalled_for = 0;
     std::optional<Ticks> start_took;      // Until the first iteration was complete.
-    std::deque<std::int64_t> iterations;  // At each of the last few seconds.
+    std::deque<std::int64_t> iterations;  // At each of the last few reckonings.
+    std::map<Peer, float> reckoned_s;     // The age of each machine's last reading.
     std::optional<Crash> crash;
     std::optional<Ailment> ailment;
     std::optional<Handover> handover;
@@ -183,7 +186,6 @@ class Coordinator {
     std::string unfit;        // Why it is left out of epochs, such as a full disk, if it is.
     bool pardonable = false;  // It may be fit after all, so try it before pausing.
     int troubles = 0;         // That it has reported since the job last got further.
-    int kills = 0;            // Of its workers, in that time.
     int blame = 0;            // How many broken links it has been an end of.
     int suspicion = 0;        // That it is broken, or its link to the workers' network.
     bool is_named_as_small = false;
@@ -238,8 +240,6 @@ class Coordinator {
   void lead(Choice choice);
   void hear(Leading& phase, const Peer& peer, Message message);
   void tick(Leading& phase);
-  void name_if_lossy(const Follower& follower, const char* outlook);
-  void name_straggler(const Follower& follower, Stragglers::Case& slow, const char* outlook);
   void warn_of_earlier_copies(const Choice& choice);
   void note_iteration(Leading& phase, std::int64_t reached);
   void note_progress(Leading& phase);
@@ -294,11 +294,15 @@ class Coordinator {
 
   // swapping.cpp
   void watch_for_hangs(Leading& phase);
-  void watch_for_stragglers(Leading& phase);
+  void keep_accounts(Leading& phase);
   std::optional<Slowness> judge(const Baseline& baseline, const Follower& follower) const;
-  bool can_do_without(const Follower& slow) const;
-  bool swap_if_it_pays(Leading& phase, const Follower& follower, Stragglers::Case& slow,
-                       double rate);
+  /// Enters its latest reading in its account. Returns whether that was a charge.
+  bool reckon(Leading& phase, const Follower& follower, const Baseline& baseline,
+              const std::optional<Slowness>& found, double unavoidable);
+  bool can_do_without(const Follower& slow, int suspicion) const;
+  void name_if_lossy(const Follower& follower, const char* outlook);
+  void name_straggler(const Follower& follower, const char* outlook);
+  bool swap_if_it_pays(Leading& phase, const Follower& follower, double usual_s, double rate);
   void resign_if_deaf();
   void pause_if_deaf();
 
@@ -333,12 +337,14 @@ class Coordinator {
   Needs needs_;
   Pacer pacer_;
   CrashLoopDetector crash_loops_;
-  Stragglers stragglers_;
+  Accounts accounts_;
+  Trials trials_;
+  std::set<std::pair<std::string, Resource>> named_stragglers_;
   Deafness deafness_;
   std::optional<Ticks> last_loss_;        // Of a machine.
   bool had_caveat_ = false;               // The last epoch had both copies in one domain.
   std::optional<Ticks> last_start_took_;  // In the last epoch that completed an iteration.
-  std::optional<Benched> resignation_;
+  std::optional<Accounts> resignation_;
   int swaps_for_hangs_ = 0;
   int reseatings_in_a_row_ = 0;
   Ticks last_reseating_ = 0;

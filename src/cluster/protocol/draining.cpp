@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "cluster/protocol/coordinator.h"
 #include "cluster/protocol/timing.h"
@@ -41,7 +42,7 @@ void Coordinator::hand_over(Leading& phase, const std::vector<Peer>& leavers) {
   const auto matters = [&](const Peer& one) { return phase.leader.is_holder(one) || one == self_; };
   const auto needed = std::ranges::find_if(leavers, matters);
   if (needed == leavers.end()) return let_go(leavers);
-  const bool has_spares = can_do_without(followers_.at(*needed));
+  const bool has_spares = can_do_without(followers_.at(*needed), INT_MAX);
   // Without spares the job will pause, and could then not archive if the others' notice is late.
   if (phase.ailment || (!has_spares && now_ - *last_notice_ < ticks::silence)) return;
   if (!phase.handover) phase.handover = {now_, phase.leader.saved()};
@@ -54,7 +55,7 @@ void Coordinator::hand_over(Leading& phase, const std::vector<Peer>& leavers) {
                  fmt::format("machine {} was told to leave, so the job goes on without it",
                              followers_.at(*needed).profile.name)});
   if (std::ranges::count(leavers, self_) == 0) return prepare_anew();
-  resignation_ = Benched{{Resource::processor, 0, "it was told to leave"}};
+  resignation_ = accounts_;
 }
 
 void Coordinator::let_go(const std::vector<Peer>& leavers) {

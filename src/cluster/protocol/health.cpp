@@ -38,9 +38,10 @@ double unavoidable_cost(std::vector<double> costs, std::size_t spares) {
 
 Baseline::Baseline(std::span<const Health> machines, double iterations_per_s)
     : iterations_per_s_(iterations_per_s) {
-  for (auto gauge : {&Health::starved, &Health::loop_s, &Health::disk_busy, &Health::held,
-                     &Health::written_bytes, &Health::round_trip_s, &Health::wake_s,
-                     &Health::lost_per_s, &Health::lost_share, &Health::still, &Health::late})
+  for (auto gauge :
+       {&Health::starved, &Health::loop_s, &Health::disk_busy, &Health::held,
+        &Health::written_bytes, &Health::round_trip_s, &Health::wake_s, &Health::lost_per_s,
+        &Health::lost_share, &Health::still, &Health::late, &Health::working})
     median_.*gauge = median_of(machines, gauge);
   for (const Health& machine : machines) processors_.insert(machine.processors);
 }
@@ -55,10 +56,16 @@ std::optional<Slowness> Baseline::judge(const Health& machine) const {
   return worst;
 }
 
+Slowness Baseline::lag_of(const Health& machine) const {
+  return {Resource::processor, median_.working > 0 ? machine.working - median_.working : 0,
+          fmt::format("its workers are busy {:.0f}% of the time, and the others' {:.0f}%",
+                      100 * machine.working, 100 * median_.working),
+          /*is_guess=*/true};
+}
+
 std::optional<Slowness> Baseline::judge_processor(const Health& machine) const {
   constexpr double kLeastStarved = 0.25, kLeastThrottling = 2;
-  // Nodes on the same processors starve one another, and would wherever their ranks went.
-  if (processors_.count(machine.processors) > 1) return std::nullopt;
+  if (is_crowded(machine)) return std::nullopt;
   if (const double excess = machine.starved - median_.starved; excess >= kLeastStarved) {
     return Slowness{
         Resource::processor, excess,
@@ -80,13 +87,14 @@ std::optional<Slowness> Baseline::judge_stillness(const Health& machine) const {
 }
 
 /// Whatever delays these small messages, such as packets lost on the way in or a stutter too quick
-/// to be seen otherwise, keeps the workers waiting too. A busy link seldom does.
+/// to be seen otherwise, keeps the workers waiting too, and an iteration has at least two such
+/// trips. A busy link seldom does.
 std::optional<Slowness> Baseline::judge_lateness(const Health& machine) const {
   constexpr double kLeastLate = 0.1;
   if (machine.late < std::max(kLeastLate, kOutlier * median_.late) ||
       machine.wake_s > kLongestWakeS || judge_stillness(machine))
     return std::nullopt;
-  return Slowness{Resource::network, machine.late - median_.late,
+  return Slowness{Resource::network, 2 * (machine.late - median_.late),
                   fmt::format("{:.0f}% of its round trips are late, and {:.0f}% of the others'",
                               100 * machine.late, 100 * median_.late)};
 }

@@ -90,20 +90,23 @@ void Coordinator::tick(Leading& phase) {
   if (leading() && phase.ailment) return fail_if_copies_are_kept(phase);
   if (leading() && !awaits_client) watch_for_stall(phase);
   if (leading() && now_ % ticks::second == 0) watch_for_hangs(phase);
-  if (leading() && now_ % ticks::second == 0) watch_for_stragglers(phase);
+  if (leading() && now_ % ticks::reckoning == 0) keep_accounts(phase);
   if (leading()) watch_spares(phase);
 }
 
 void Coordinator::note_iteration(Leading& phase, std::int64_t reached) {
   if (reached <= std::max(iteration_, phase.leader.origin().iteration)) return;
   iteration_ = reached;
-  if (!phase.start_took) last_start_took_ = phase.start_took = now_ - phase.since;
+  if (!phase.start_took) {
+    last_start_took_ = phase.start_took = now_ - phase.since;
+    accounts_.note_restart(double(*phase.start_took) / ticks::second);
+  }
   phase.stalled_for = 0;
 }
 
 void Coordinator::note_progress(Leading& phase) {
   if (phase.leader.computing()) {
-    stragglers_.note_start(now_);
+    accounts_.note_computing();
     occasion_ = Occasion::recovery;
     consent_ = {};
     pause_.reset();
@@ -132,7 +135,7 @@ void Coordinator::note_progress(Leading& phase) {
 
 void Coordinator::forget_failures(const Leader& leader) {
   for (auto& [peer, follower] : followers_) {
-    follower.troubles = follower.kills = 0;
+    follower.troubles = 0;
     if (leader.is_holder(peer) && leader.saved() > leader.origin().point()) follower.suspicion = 0;
   }
 }
@@ -254,7 +257,7 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
     note_wait(waits, peer, fault.awaited);
     suspect(waits);
   }
-  if (fault.kind == Fault::Kind::killed) ++follower.kills;
+  if (fault.kind == Fault::Kind::killed) accounts_.charge_kill(follower.profile.name);
   if (fault.kind == Fault::Kind::unreadable) {
     // Whatever this epoch has saved of it again is no better.
     damaged_.insert({leader.origin(), CheckpointId::at(epoch_, leader.origin().point())});

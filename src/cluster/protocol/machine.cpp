@@ -159,8 +159,9 @@ void Machine::lost(const Peer& peer) {
 
 void Machine::lose_coordinator(const std::string& why) {
   std::optional<int> old = member_.roster().seat_of(followed_.coordinator);
-  std::string name = old ? ", machine " + member_.roster().seats.at(*old).name + "," : "";
-  await_successor({fmt::format("the coordinator{} {}", name, why)});
+  const std::string name = old ? member_.roster().seats.at(*old).name : "";
+  await_successor(
+      {fmt::format("the coordinator{} {}", old ? ", machine " + name + "," : "", why), name});
   if (job() && !job()->saves && member_.has_begun()) {
     ended_ = Outcome{ExitStatus::try_later, *predecessor_->failure};
   }
@@ -247,7 +248,8 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
                     .saved = {last_heartbeat_.saved, 0, last_heartbeat_.claim.generation},
                     .archiving = last_heartbeat_.archiving,
                     .needs = last_heartbeat_.needs,
-                    .failures_s = last_heartbeat_.failures_s};
+                    .failures_s = last_heartbeat_.failures_s,
+                    .accounts = last_heartbeat_.accounts};
   takeover.saved.include(member_.saved());
   takeover.iteration = std::max(takeover.iteration, takeover.saved.iteration);
   takeover.job = std::move(job);

@@ -96,8 +96,10 @@ struct Heartbeat {
   bool is_stopping = false;
   Needs needs;
   std::vector<double> failures_s;  // For the heirs, from `Pacer::failures`.
+  Accounts accounts;               // Likewise.
   TESSEL_FIELDS(claim, iteration, saved, logged_lines, printed_lines, probe, computing, followers,
-                newcomers, archiving, muster, reception, has_crash, is_stopping, needs, failures_s)
+                newcomers, archiving, muster, reception, has_crash, is_stopping, needs, failures_s,
+                accounts)
 };
 /// A node's answer to a heartbeat.
 struct HeartbeatReply {

@@ -33,7 +33,7 @@ void Coordinator::review_newcomers(Leading& phase) {
   for (const auto& [peer, follower] : followers_) {
     // A straggler or a suspect may have been too slow to promise, and would be so again.
     const bool is_able = follower.unfit.empty() && follower.suspicion == 0 &&
-                         !follower.profile.is_leaving && !stragglers_.slowness_of(peer, now_);
+                         !follower.profile.is_leaving && !accounts_.is_slow(follower.profile.name);
     if (is_able && kernels.insert(follower.profile.kernel).second)
       newcomers.push_back(&follower.profile);
   }

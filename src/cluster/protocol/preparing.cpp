@@ -70,9 +70,11 @@ bool Coordinator::has_waited_enough(const Preparing& phase) const {
       std::ranges::any_of(followers_, has_resigned) && circumstances().is_contested)
     return false;
   if (phase.unanswered.empty()) return true;
-  const auto is_slow = [&](const Peer& peer) { return stragglers_.slowness_of(peer, now_); };
+  const auto is_slow = [&](const Peer& peer) {
+    return accounts_.is_slow(followers_.at(peer).profile.name);
+  };
   return std::min(quiet, now_ - phase.since) >=
-         (std::ranges::all_of(phase.unanswered, is_slow) ? ticks::latecomers : ticks::silence);
+         (std::ranges::all_of(phase.unanswered, is_slow) ? ticks::heartbeat : ticks::silence);
 }
 
 /// Whether to wait rather than put both copies in one domain. After a cut has healed, TCP may hold
@@ -102,6 +104,10 @@ bool Coordinator::may_lack_a_save() const {
 Circumstances Coordinator::circumstances() const {
   const Ticks quiet = now_ - arrivals_.last;
   const auto is_recent = [&](auto& refusal) { return now_ - refusal.second < ticks::recent; };
+  std::set<Peer> last_resorts;
+  for (const auto& [peer, follower] : followers_) {
+    if (accounts_.is_last_resort(follower.profile.name)) last_resorts.insert(peer);
+  }
   return {
       .epoch = epoch_,
       .coordinator = self_,
@@ -115,18 +121,19 @@ Circumstances Coordinator::circumstances() const {
                                ticks::first_arrivals(arrivals_.last_of_first_wave),
       .damaged = damaged_,
       .is_contested = quiet < ticks::refusals && std::ranges::any_of(arrivals_.refusals, is_recent),
-      .has_missed_saves = may_lack_a_save()};
+      .has_missed_saves = may_lack_a_save(),
+      .last_resorts = std::move(last_resorts)};
 }
 
 /// A slow machine is better than one that may stop the job altogether. A first trouble may be
 /// chance. Later ones count here because a pause forgets who is `unfit`, and a suspect is still
-/// used if there is no other. Where workers keep being killed, another job may hold the memory.
+/// used if there is no other.
 int Coordinator::suspicion_of(const Follower& follower) const {
   if (follower.profile.is_leaving) return INT_MAX;
-  const int repeats = std::max(follower.troubles - 1, 0) + std::max(follower.kills - 2, 0);
+  const int repeats = std::max(follower.troubles - 1, 0);
   const int smallness = shortfall_of(follower).empty() ? 0 : 5;
-  return 3 * (follower.suspicion + repeats) + smallness +
-         stragglers_.suspicion_of(follower.profile.peer, now_);
+  return Accounts::kRanks * (3 * (follower.suspicion + repeats) + smallness) +
+         accounts_.rank_of(follower.profile.name);
 }
 
 std::vector<Candidate> Coordinator::candidates_of(const Preparing& phase) const {

@@ -141,7 +141,9 @@ struct Status {
     std::optional<Health> health;
     std::optional<Slowness> slowness;
     std::vector<Stall> stalls;
-    TESSEL_FIELDS(name, scratch, address, pid, coordinator, workers, health, slowness, stalls)
+    double cost_s = 0;  // As in its `Account`.
+    TESSEL_FIELDS(name, scratch, address, pid, coordinator, workers, health, slowness, stalls,
+                  cost_s)
   };
   JobState state = JobState::starting;
   std::string reason;  // Why it is paused.

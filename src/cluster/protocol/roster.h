@@ -10,7 +10,7 @@
 
 #include "base/job/tuning.h"
 #include "cluster/checkpoint/record.h"
-#include "cluster/protocol/health.h"
+#include "cluster/protocol/accounts.h"
 #include "comm/collectives/tiles.h"
 
 namespace tessel::protocol {
@@ -60,13 +60,6 @@ struct JobTerms {
                 reception, is_tunable, changes)
 };
 
-/// Why a machine was swapped out, and by what factor the price of the next swap has been raised.
-struct Benched {
-  Slowness slowness;
-  int markup = 1;
-  TESSEL_FIELDS(slowness, markup)
-};
-
 /// How a node introduces itself.
 struct NodeProfile {
   Peer peer;
@@ -77,9 +70,9 @@ struct NodeProfile {
   int pid = 0, slots = 0;
   int room = 0;  // How many workers it has cores for, if the job's machines differ in that.
   DockAddress dock;
-  std::string caveat;               // Something that the user should be told about this machine.
-  std::optional<Benched> resigned;  // It has just stopped coordinating because it is slow.
-  bool is_leaving = false;          // As after `Leaving`.
+  std::string caveat;                // Something that the user should be told about this machine.
+  std::optional<Accounts> resigned;  // It has just stopped coordinating, and kept these.
+  bool is_leaving = false;           // As after `Leaving`.
   bool shares_directory = true;  // The job's. So it can note saves there while no client listens.
   TESSEL_FIELDS(peer, store, name, scratch, domain, kernel, pid, slots, room, dock, caveat,
                 resigned, is_leaving, shares_directory)

@@ -116,13 +116,16 @@ std::string caveat_about(const Machines& holders, const Machines& all, bool resu
 int machines_needed(const JobTerms& job) { return std::max(job.machines, job.saves ? 2 : 1); }
 
 std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines machines,
-                                     std::span<const CopySource> sources, const Peer& coordinator) {
+                                     std::span<const CopySource> sources, const Peer& coordinator,
+                                     const std::set<Peer>& last_resorts) {
   const int count = std::min<int>(machines.size(), machines_needed(job));
   if (count < (job.saves ? 2 : 1)) return std::nullopt;
   put_in_line(machines);
   const auto coordinates = [&](const NodeProfile* one) { return one->peer == coordinator; };
   std::ranges::stable_partition(machines, coordinates);
   put_holders_first(machines, sources);
+  std::ranges::stable_partition(machines,
+                                [&](auto* one) { return !last_resorts.contains(one->peer); });
   std::ranges::stable_partition(machines, coordinates);
   Machines holders = choose_holders(machines, count, coordinator);
   put_in_line(holders);

@@ -20,8 +20,10 @@ struct Seating {
 /// machine that already holds its tiles. Nothing if they do not fit: a job never shrinks.
 ///
 /// Every save passes through the coordinator, and its loss ends the epoch. So it is a holder, even
-/// if tiles must move to it, unless that would bring their two copies too near each other.
+/// if tiles must move to it, unless that would bring their two copies too near each other. The
+/// `last_resorts` are holders only if the others are too few, or the copies are safer so.
 std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines machines,
-                                     std::span<const CopySource> sources, const Peer& coordinator);
+                                     std::span<const CopySource> sources, const Peer& coordinator,
+                                     const std::set<Peer>& last_resorts = {});
 
 }  // namespace tessel::protocol

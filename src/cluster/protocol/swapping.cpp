@@ -1,4 +1,4 @@
-// A leading coordinator's watch for slow machines. See health.h and stragglers.h for the rules.
+// A leading coordinator's watch for slow machines. See health.h and accounts.h for the rules.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -43,37 +43,41 @@ void Coordinator::watch_for_hangs(Leading& phase) {
         {Event::Kind::notice, iteration_, what + "; no spare can help, so the job waits"});
 }
 
-void Coordinator::watch_for_stragglers(Leading& phase) {
-  constexpr std::size_t kSecondsOfRate = 4;
+void Coordinator::keep_accounts(Leading& phase) {
+  constexpr std::size_t kReckoningsOfRate = 6;
   if (phase.stopping) return;
   std::deque<std::int64_t>& reached = phase.iterations;
   reached.push_back(iteration_);
-  if (reached.size() > kSecondsOfRate + 1) reached.pop_front();
-  const double rate =
-      double(reached.back() - reached.front()) / std::max<int>(reached.size() - 1, 1);
+  if (reached.size() > kReckoningsOfRate + 1) reached.pop_front();
+  const double rate = double(reached.back() - reached.front()) * ticks::second /
+                      (ticks::reckoning * std::max<int>(reached.size() - 1, 1));
 
   std::vector<Health> working;
+  std::vector<double> debts_s;
   for (const auto& [peer, follower] : followers_) {
-    if (follower.reply.epoch == epoch_ && follower.reply.health && phase.leader.is_holder(peer))
-      working.push_back(*follower.reply.health);
+    if (follower.reply.epoch != epoch_ || !follower.reply.health || !phase.leader.is_holder(peer))
+      continue;
+    working.push_back(*follower.reply.health);
+    debts_s.push_back(accounts_.of(follower.profile.name).slow_s());
   }
   if (std::ssize(working) < std::max(2, phase.leader.roster().holders)) return;
   const Baseline baseline(working, rate);
-  std::map<Peer, std::optional<Slowness>> findings;
+  std::vector<std::optional<Slowness>> findings;
   std::vector<double> costs;
   for (const auto& [peer, follower] : followers_) {
-    const auto& found = findings[peer] = judge(baseline, follower);
+    const auto& found = findings.emplace_back(judge(baseline, follower));
     if (found && phase.leader.is_holder(peer)) costs.push_back(found->cost);
   }
   const double unavoidable = unavoidable_cost(costs, std::ssize(followers_) - std::ssize(working));
-  for (const auto& [peer, follower] : followers_) {
-    // A machine whose readings are lost has shown neither that it is slow nor that it is well.
-    if (now_ - follower.last_reading >= ticks::recent) continue;
-    std::optional<Slowness>& found = findings[peer];
-    if (found && (found->cost -= unavoidable) < kLeastCost) found.reset();
-    Stragglers::Case* slow = stragglers_.observe(peer, std::move(found), now_);
+  // Where machines take turns at being slow, a spare would have its turn too.
+  constexpr double kOutlier = 3;
+  const auto median = debts_s.begin() + (debts_s.size() - 1) / 2;
+  std::ranges::nth_element(debts_s, median);
+  const double usual_s = kOutlier * *median;
+  for (auto found = findings.begin(); const auto& [peer, follower] : followers_) {
+    const bool is_charged = reckon(phase, follower, baseline, *found++, unavoidable);
     const bool matters = phase.leader.is_holder(peer) || peer == self_;
-    if (slow && matters && swap_if_it_pays(phase, follower, *slow, rate)) return;
+    if (is_charged && matters && swap_if_it_pays(phase, follower, usual_s, rate)) return;
   }
 }
 
@@ -84,10 +88,7 @@ std::optional<Slowness> Coordinator::judge(const Baseline& baseline,
   // A machine that is silent is about to be lost, and its last reading is stale.
   if (reply.epoch != epoch_ || !reply.health || now_ - follower.last_reading >= ticks::recent)
     return std::nullopt;
-  Health health = *reply.health;
-  // TCP goes on sending to a machine that has vanished, and the sender counts each try as a loss.
-  if (last_loss_ && now_ - *last_loss_ < ticks::vain_retries) health.lost_share = 0;
-  std::optional<Slowness> slowness = baseline.judge(health);
+  std::optional<Slowness> slowness = baseline.judge(*reply.health);
   if (!slowness || follower.profile.peer != self_ || leader()->is_holder(self_)) return slowness;
   // An idle coordinator is in the way only for a few messages of each save.
   constexpr double kMessagesPerIteration = 4.0 / kShortestInterval;
@@ -96,40 +97,82 @@ std::optional<Slowness> Coordinator::judge(const Baseline& baseline,
                                                                                  : std::nullopt;
 }
 
-/// Whether the next epoch would make it a spare, with no slow machine in its place.
-bool Coordinator::can_do_without(const Follower& slow) const {
+bool Coordinator::reckon(Leading& phase, const Follower& follower, const Baseline& baseline,
+                         const std::optional<Slowness>& found, double unavoidable) {
+  const Peer& peer = follower.profile.peer;
+  const std::string& name = follower.profile.name;
+  if (follower.reply.epoch != epoch_ || !follower.reply.health) return false;
+  const Health& health = *follower.reply.health;
+  float& reckoned_s = phase.reckoned_s.try_emplace(peer, health.age_s - 1).first->second;
+  const double seconds = health.age_s - std::exchange(reckoned_s, health.age_s);
+  if (seconds <= 0) return false;
+  // Such nodes mostly share a disk too, and a swap among them seldom helps.
+  const double weight = baseline.is_crowded(health) ? 1.0 / 3 : 1;
+  const double cost =
+      found && found->cost - unavoidable >= kLeastCost ? found->cost - unavoidable : 0;
+  if (cost > 0) accounts_.charge(name, *found, weight * cost * seconds);
+  if (!phase.leader.is_holder(peer)) return cost > 0;
+  if (cost == 0) accounts_.credit(name, seconds);
+
+  const TileRun tiles = phase.leader.roster().tiles_of(phase.leader.seat_of(peer));
+  if (health.working == 0) return cost > 0;
+  const Slowness lag = baseline.lag_of(health);
+  const Trials::Finding trial =
+      trials_.observe({name, tiles, lag.cost, cost, weight * seconds, iteration_});
+  if (trial.acquitted) {
+    accounts_.acquit(*trial.acquitted);
+    clients_.tell({Event::Kind::notice, iteration_,
+                   fmt::format("machine {} was not slow: its tiles take as long on machine {}",
+                               *trial.acquitted, name)});
+  }
+  // A guess is held against no machine that it cannot be tried on.
+  if (trial.due_s == 0 || accounts_.of(name).slow_s() + trial.due_s < kLeastPriceS ||
+      !can_do_without(follower, 1))
+    return cost > 0;
+  accounts_.charge(name, lag, trial.due_s);
+  trials_.note_paid(tiles);
+  return true;
+}
+
+/// Whether the next epoch could make it a spare, with only machines below that `suspicion` at work.
+bool Coordinator::can_do_without(const Follower& slow, int suspicion) const {
   std::set<std::string_view> better;
   for (const auto& [peer, follower] : followers_) {
-    if (follower.unfit.empty() && follower.silence < ticks::recent &&
-        suspicion_of(follower) < suspicion_of(slow))
+    if (&follower != &slow && follower.unfit.empty() && follower.silence < ticks::recent &&
+        suspicion_of(follower) < suspicion)
       better.insert(follower.profile.kernel);
   }
   return std::ssize(better) >= machines_needed(job_);
 }
 
-/// A run of lost packets may put a machine out of work before it has been slow for long enough. It
-/// is then a spare, which is never named.
+/// A run of lost packets may put a machine out of work before it has cost much. It is then a spare,
+/// which is never named.
 void Coordinator::name_if_lossy(const Follower& follower, const char* outlook) {
-  Stragglers::Case* const slow = stragglers_.case_against_network(follower.profile.peer);
-  if (slow && leader() && leader()->is_holder(follower.profile.peer))
-    name_straggler(follower, *slow, outlook);
+  const Account& account = accounts_.of(follower.profile.name);
+  if (account.slow_s() > 0 && account.slowness.resource == Resource::network && leader() &&
+      leader()->is_holder(follower.profile.peer))
+    name_straggler(follower, outlook);
 }
 
-void Coordinator::name_straggler(const Follower& follower, Stragglers::Case& slow,
-                                 const char* outlook) {
-  if (!slow.reported.insert(slow.slowness.resource).second) return;
+void Coordinator::name_straggler(const Follower& follower, const char* outlook) {
+  const std::string& name = follower.profile.name;
+  const Slowness& slowness = accounts_.of(name).slowness;
+  if (!named_stragglers_.emplace(name, slowness.resource).second) return;
   clients_.tell({.kind = Event::Kind::straggler,
                  .iteration = iteration_,
-                 .text = fmt::format("machine {} holds the job back: {}. {}", follower.profile.name,
-                                     slow.slowness.evidence, outlook),
-                 .machine = follower.profile.name,
-                 .resource = slow.slowness.resource});
+                 .text = fmt::format("machine {} holds the job back: {}. {}", name,
+                                     slowness.evidence, outlook),
+                 .machine = name,
+                 .resource = slowness.resource});
 }
 
-bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stragglers::Case& slow,
+bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, double usual_s,
                                   double rate) {
   const Peer& peer = follower.profile.peer;
-  const Slowness slowness = slow.slowness;
+  const std::string& name = follower.profile.name;
+  const Slowness slowness = accounts_.of(name).slowness;
+  const double debt_s = accounts_.of(name).slow_s() - usual_s;
+  if (debt_s < kLeastPriceS) return false;
   // A swap repeats the whole set-up. Until one has ended, nobody knows how long that is.
   const Ticks start = last_start_took_.value_or(now_ - phase.since);
   const double start_s = std::max<Ticks>(start, ticks::second) / double(ticks::second);
@@ -146,27 +189,31 @@ bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stra
                          (job_.iterations - iteration_) * slowness.cost < 2 * swap_s * rate;
   const char* obstacle =
       !job_.saves ? "Without checkpoints it cannot be replaced"
-      : phase.leader.is_holder(peer) && !can_do_without(follower)
+      : phase.leader.is_holder(peer) && !can_do_without(follower, suspicion_of(follower))
           ? "No spare can take its place, unless you add one with `tessel node --join`"
       : ends_soon ? "The job ends too soon for a spare to pay"
                   : nullptr;
-  name_straggler(follower, slow, obstacle ? obstacle : "If that lasts, it will be replaced");
+  name_straggler(follower, obstacle            ? obstacle
+                           : slowness.is_guess ? "If that lasts, a spare will try its tiles"
+                                               : "If that lasts, it will be replaced");
   if (obstacle) return false;
-  if (!stragglers_.has_cost_enough(slow, swap_s)) {
+  if (debt_s < accounts_.price_for(name, swap_s)) {
     // Unsaved work can grow as fast as the loss does. A save takes it out of the price.
-    if (slowness.resource != Resource::disk && stragglers_.has_cost_enough(slow, 2 * start_s))
+    if (slowness.resource != Resource::disk && debt_s >= accounts_.price_for(name, 2 * start_s))
       phase.leader.hasten();
     return false;
   }
 
-  clients_.tell({Event::Kind::notice, iteration_,
-                 fmt::format("replacing machine {} at iteration {}; it stays as a spare",
-                             follower.profile.name, iteration_)});
-  const Benched benched = stragglers_.bench(peer, now_);
+  clients_.tell(
+      {Event::Kind::notice, iteration_,
+       fmt::format("replacing machine {} at iteration {}; it stays as a spare", name, iteration_)});
+  accounts_.note_swap(name, swap_s);
+  if (slowness.is_guess && phase.leader.is_holder(peer))
+    trials_.note_swap(phase.leader.roster().tiles_of(phase.leader.seat_of(peer)));
   pacer_.note_swap();
   // Coordinating writes nothing, so a slow disk is no reason to stop.
   if (peer == self_ && slowness.resource != Resource::disk) {
-    resignation_ = benched;
+    resignation_ = accounts_;
   } else {
     prepare_anew();
   }
@@ -187,7 +234,11 @@ void Coordinator::resign_if_deaf() {
       {Event::Kind::notice, iteration_,
        fmt::format("machine {} stops coordinating, in case it is the one that loses packets",
                    followers_.at(self_).profile.name)});
-  resignation_ = Benched{{Resource::network, 0, "the job kept failing while it coordinated"}};
+  const std::string& name = followers_.at(self_).profile.name;
+  accounts_.charge(name, {Resource::network, 0, "the job kept failing while it coordinated"},
+                   kLeastPriceS);
+  accounts_.note_swap(name, 0);
+  resignation_ = accounts_;
 }
 
 /// To be called when silence has ended an epoch. A machine that comes straight back each time

@@ -35,12 +35,7 @@ inline constexpr int doubt = 5;            // For the real cause of a broken con
 inline constexpr int before_probes = 10;   // All workers have waited so long: test the links.
 inline constexpr int probe = 40;           // For the answer to such a test.
 inline constexpr int stall = 150;          // They have waited so long although the links work.
-inline constexpr int sustained = 80;       // A machine that is slow for so long is a straggler.
-inline constexpr int sustained_on_disk =
-    150;                                  // Healthy disks stall for seconds, even twice running.
-inline constexpr int vain_retries = 200;  // Until TCP's retries to a dead machine have become rare.
-inline constexpr int relapse = 80;  // If one shows so soon after a swap, the swap did not help.
-inline constexpr int bench = 600;   // Before one that was swapped out may replace another.
+inline constexpr int reckoning = 5;        // Between looks at the gauges, so that none is missed.
 inline constexpr int longest_before_reseating = 3000;  // For newcomers that keep coming and going.
 inline constexpr int costly_set_up = 100;              // One that takes so long is saved at once.
 inline constexpr int last_save = 50;  // For the workers to come to one more save before stopping.

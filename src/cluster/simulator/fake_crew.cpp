@@ -38,6 +38,7 @@ void FakeCrew::crash_a_worker() {
 void FakeCrew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
   epoch_ = EpochState{roster, seat, roster.tiles_of(seat)};
   epoch_->changes = job.changes;
+  epoch_->opened_s = now_s();
   last_epoch_ = roster.epoch;
   workshop_.seats[{roster.epoch, seat}] = this;
 }
@@ -178,7 +179,8 @@ std::optional<protocol::Health> FakeCrew::health() {
   if (samples.size() <= kSamples) return std::nullopt;
   samples.pop_front();
   const int host = process_.host();
-  if (workshop_.crowded.contains(host) || workshop_.lossy.contains(host))
+  if (workshop_.crowded.contains(host) || workshop_.lossy.contains(host) ||
+      work() > workshop_.iteration_time)
     workshop_.referee.slowed(host);
   const auto blur = [&] { return workshop_.clock.below(1000) / 1000.0f; };
   protocol::Health health{
@@ -187,11 +189,20 @@ std::optional<protocol::Health> FakeCrew::health() {
       .round_trip_s = 1e-3f * (1 + blur()) + 1e-6f * workshop_.network.delay_of(host).count()};
   if (workshop_.lossy.contains(host)) health.lost_per_s = 5, health.lost_share = 0.01f;
   if (workshop_.stuttering.contains(host)) health.still = 0.7f + 0.1f * blur();
+  health.age_s = float(now_s() - epoch_->opened_s);
+  if (epoch_->started) health.working = 0.48f * float(work() / workshop_.iteration_time);
   for (auto [busy, held] : samples) {
     health.disk_busy += float(busy) / kSamples;
     health.held += float(held) / kSamples;
   }
   return health;
+}
+
+Time FakeCrew::work() const {
+  const int host = process_.host();
+  const bool is_heavy = epoch_->started && workshop_.heavy.contains(epoch_->tiles.begin);
+  const bool is_slow = workshop_.crowded.contains(host) || workshop_.sluggish.contains(host);
+  return workshop_.iteration_time * (is_heavy || is_slow ? 2 : 1);
 }
 
 bool FakeCrew::perhaps_save_interim(const std::vector<FakeCrew*>& crews) {
@@ -337,12 +348,8 @@ void FakeCrew::drive() {
     if (epoch.gate.next_save == done && !crew->is_saving()) crew->stage();
   }
   Time slowest{};
-  for (FakeCrew* crew : crews) {
-    const int host = crew->process_.host();
-    slowest =
-        std::max(slowest, workshop_.iteration_time * (1 + int(workshop_.crowded.count(host))) +
-                              workshop_.network.delay_of(host));
-  }
+  for (FakeCrew* crew : crews)
+    slowest = std::max(slowest, crew->work() + workshop_.network.delay_of(crew->process_.host()));
   soon(slowest, [this] { drive(); });
 }
 

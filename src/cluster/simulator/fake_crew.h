@@ -28,6 +28,8 @@ struct Workshop {
   std::set<int> stuttering;    // Hosts that stand still most of the time.
   std::map<int, Time> hangs;   // On these hosts, each write of an output takes so long.
   std::set<int> lossy;         // Hosts whose gauges count lost packets.
+  std::set<int> sluggish;      // Hosts whose workers take twice as long, which no gauge shows.
+  std::set<int> heavy;         // Tiles that take twice as long on any host.
   std::set<int> crowded;       // Hosts on which other programs take half of the processors.
   /// The hash of the job's input as it is now, or 0 if it has none. Its lines then end in "@HASH".
   std::uint64_t input = 0;
@@ -88,6 +90,7 @@ class FakeCrew final : public protocol::Crew {
     job::Changes changes;
     std::size_t changes_made = 0;
     job::Point staged;
+    double opened_s = 0;
     bool started = false, loaded = false, running = false;
   };
 
@@ -99,6 +102,8 @@ class FakeCrew final : public protocol::Crew {
   void meet_neighbours();
   void run_if_ready();
   double now_s() const { return 1e-6 * workshop_.clock.now().count(); }
+  /// Of one iteration here.
+  Time work() const;
   bool is_saving() const { return epoch_->staged > epoch_->gate.saved_point(); }
   void stage();
   /// Returns whether they stop for one.

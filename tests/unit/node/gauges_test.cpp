@@ -15,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // One of three spinners on a core is the worker. Whatever else runs here can only starve it more.
-TEST(Gauges, SeeACrowdedProcessorABusyDiskAndTheBestRoundTrip) {
+TEST(Gauges, SeeACrowdedProcessorABusyDiskAndTheMedianLink) {
   cpu_set_t one{};
   CPU_SET(::sched_getcpu(), &one);
   Activity disk;
@@ -28,10 +28,15 @@ TEST(Gauges, SeeACrowdedProcessorABusyDiskAndTheBestRoundTrip) {
     for (volatile bool spins = true; spins;) {
     }
   }
-  gauges.add_worker(spinners.front());
+  Board::Vitals vitals{};
+  gauges.add_worker(spinners.front(), vitals);
   const Activity::Scope writing(disk);
   for (int tick = 0; !gauges.health(); ++tick) {
-    gauges.note_round_trip("other", tick % 7 == 0 ? 1ms : 50ms);
+    gauges.note_round_trip("near", 100us);
+    gauges.note_round_trip("usual", 1ms);
+    gauges.note_round_trip("sick", 50ms);
+    vitals.iterated_s = tick;
+    vitals.waited_s = 0.25 * tick;
     gauges.tick(/*held=*/tick % 2 == 0);
     std::this_thread::sleep_for(protocol::kTickLength / 4);
   }
@@ -44,6 +49,7 @@ TEST(Gauges, SeeACrowdedProcessorABusyDiskAndTheBestRoundTrip) {
   EXPECT_GT(health.loop_s, 0);
   EXPECT_EQ(health.disk_busy, 1);
   EXPECT_EQ(health.held, 0.5);
+  EXPECT_FLOAT_EQ(health.working, 0.75);
   EXPECT_FLOAT_EQ(health.round_trip_s, 0.001);
 }
 

@@ -32,6 +32,8 @@ class Board {
     std::atomic<std::int64_t> iteration;
     std::atomic<std::int64_t> last_waiting_ns;  // When it last found itself in a long wait.
     std::atomic<int> awaited_rank;
+    /// From the end of its first iteration to that of its last: in all, and in waits.
+    std::atomic<double> iterated_s, waited_s;
     job::Whereabouts whereabouts;
     std::atomic<std::uint64_t> peak_memory_bytes;  // At its last snapshot.
     std::atomic<std::uint32_t> parcels;  // That it has posted, and the node has not taken.

@@ -56,7 +56,7 @@ void run_worker(WorkerStart start) {
                                 .rdma = order.rdma,
                                 .secret = order.secret,
                                 .while_waiting = note_wait});
-  WorkerHost host(job, order, start, board);
+  WorkerHost host(job, order, start, board, endpoint.counters());
   int lost_rank = -1;
   try {
     host.tell(says::Listening{endpoint.address()});

@@ -21,13 +21,14 @@ double seconds(std::chrono::steady_clock::time_point time = std::chrono::steady_
 }  // namespace
 
 WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, const WorkerStart& start,
-                       Board& board)
+                       Board& board, const transport::Counters& traffic)
     : job_(job),
       order_(order),
       index_(start.index),
       rank_(order.first_rank + index_),
       board_(board),
       vitals_(board.vitals(index_)),
+      traffic_(traffic),
       channel_(start.channel.get()),
       stager_(order.epoch, board.descriptor(), board.staging_offset(index_), board.staging_bytes()),
       staged_(order.from.point()),
@@ -140,7 +141,9 @@ void WorkerHost::end_iteration(std::int64_t iteration,
                                const std::function<void()>& progress) {
   vitals_.iteration = iteration;
   if (!order_.saves) return;
-  meter_.end_iteration(seconds());
+  const double now_s = seconds();
+  meter_.end_iteration(now_s);
+  post_times(now_s);
   printed_by_iteration_ = printed_;
   auto may_go_on = [&] {
     protocol::Gate gate = board_.gate();
@@ -154,6 +157,13 @@ void WorkerHost::end_iteration(std::int64_t iteration,
   };
   if (!may_go_on()) wait_until(may_go_on, progress);
   meter_.begin_iteration(seconds());
+}
+
+void WorkerHost::post_times(double now_s) {
+  const double waited_s = traffic_.waited_s + waited_for_node_s_;
+  if (!first_times_s_) first_times_s_ = {now_s, waited_s};
+  vitals_.iterated_s.store(now_s - first_times_s_->first, std::memory_order_relaxed);
+  vitals_.waited_s.store(waited_s - first_times_s_->second, std::memory_order_relaxed);
 }
 
 void WorkerHost::save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,
@@ -217,15 +227,20 @@ void WorkerHost::await_slot(int slot) {
 void WorkerHost::wait_until(const std::function<bool()>& done,
                             const std::function<void()>& progress) {
   const Clock::time_point began = Clock::now();
+  const auto has_ended = [&] {
+    if (!done()) return false;
+    waited_for_node_s_ += Seconds(Clock::now() - began).count();
+    return true;
+  };
   // A core that has gone idle is slow to wake, above all a virtual one.
   while (board_.pinned() && Clock::now() - began < 50ms) {
-    if (done()) return;
+    if (has_ended()) return;
     if (progress) progress();
     std::this_thread::yield();
   }
   for (std::chrono::microseconds patience = 500us;; patience = std::min(4 * patience, 50'000us)) {
     std::uint32_t posts = board_.posts();
-    if (done()) return;
+    if (has_ended()) return;
     if (progress) progress();
     if (Clock::now() - began > 300ms) vitals_.note_waiting();
     board_.wait(posts, patience);

@@ -11,13 +11,15 @@
 #include "cluster/node/workers/board.h"
 #include "cluster/node/workers/unlogged_lines.h"
 #include "cluster/node/workers/worker_messages.h"
+#include "comm/transport/endpoint.h"
 
 namespace tessel::node {
 
 /// The host of a worker under a node.
 class WorkerHost final : public job::Host, checkpoint::Stager::Node {
  public:
-  WorkerHost(const job::Job& job, const WorkerOrder& order, const WorkerStart& start, Board& board);
+  WorkerHost(const job::Job& job, const WorkerOrder& order, const WorkerStart& start, Board& board,
+             const transport::Counters& traffic);
 
   /// If the job resumes, waits until this machine has an intact copy of its tiles.
   void load_checkpoint();
@@ -59,6 +61,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
 
  private:
   void expect_crash() const;
+  void post_times(double now_s);
   void tell_held_writes(job::Point point) const;
   using Clock = std::chrono::steady_clock;
 
@@ -82,6 +85,10 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   int index_, rank_;
   Board& board_;
   Board::Vitals& vitals_;
+  const transport::Counters& traffic_;
+  double waited_for_node_s_ = 0;
+  std::optional<std::pair<double, double>>
+      first_times_s_;  // As in `Board::Vitals`, but from any start.
   int channel_;
   checkpoint::Stager stager_;
   checkpoint::Trickle trickle_;
