@@ -30,6 +30,14 @@ bool stores_no_array(const plan::Step& step) {
          std::holds_alternative<plan::Iteration>(step.action);
 }
 
+bool may_use_files(const plan::Step& step) {
+  return std::holds_alternative<plan::Measure>(step.action) ||
+         std::holds_alternative<plan::Ask>(step.action) ||
+         std::holds_alternative<plan::Read>(step.action) ||
+         std::holds_alternative<plan::Write>(step.action) ||
+         std::holds_alternative<plan::Members>(step.action);
+}
+
 }  // namespace
 
 Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instances) {
@@ -93,6 +101,7 @@ void Executor::take_step() {
   if (is_survey_ && is_left_out_of_survey(step)) return;
   worker_.team.endpoint().check_lockstep([this] { return describe_common_state(); });
   if (step.settles_traps) worker_.traps.settle();
+  if (worker_.inputs.is_behind() && may_use_files(step)) return_to_files(worker_);
   std::visit([this](const auto& action) { execute(action); }, step.action);
   if (step.effort && takes_snapshots_) add_effort(worker_, step);
   if (is_survey_) note_storage(worker_);

@@ -5,12 +5,14 @@
 
 namespace tessel::runtime {
 
-/// Comes before any of the others, with what the checkpoint holds if there is one. Refuses the job
-/// if an input, an `extern` library or a file of its own has changed.
-void start_files(Worker& worker, job::Inputs inputs);
-/// Follows that if the job resumes. Only rank 0 needs the pages.
-void restore_writes(Worker& worker, dense::WrittenFiles::Inputs inputs,
-                    const std::vector<std::string>& pages, const files::Relocation& moved);
+/// One of these two comes before any of the others. They refuse the job if an input, an `extern`
+/// library or a file of its own has changed. Only rank 0 needs the pages.
+void start_files(Worker& worker);
+void resume_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::Inputs read,
+                  const std::vector<std::string>& pages, const files::Relocation& moved);
+/// A recovery touches no shared path until the program needs a file, so it goes on while a file
+/// server hangs. This does what was put off, and comes before each step that may use a file.
+void return_to_files(Worker& worker);
 
 void run_step(Worker& worker, const plan::Measure& measure);
 void run_step(Worker& worker, const plan::Read& read);

@@ -127,6 +127,11 @@ files::Intake take_input(Worker& worker, Instance& instance, const files::Locati
   return intake;
 }
 
+/// A member's job has checked them.
+dense::InputFiles::Libraries libraries_to_check(const Worker& worker) {
+  return worker.member_files ? dense::InputFiles::Libraries() : worker.kernels.libraries();
+}
+
 }  // namespace
 
 FileToRead file_to_read(Worker& worker, const plan::File& file) {
@@ -200,10 +205,28 @@ files::Intake read_into(Worker& worker, Instance& instance, const files::Locatio
   return intake;
 }
 
-void start_files(Worker& worker, job::Inputs inputs) {
-  if (worker.member_files)
-    return worker.inputs.start(std::move(inputs), {});  // The job has checked.
-  worker.inputs.start(std::move(inputs), worker.kernels.libraries());
+void start_files(Worker& worker) { worker.inputs.start({}, libraries_to_check(worker)); }
+
+void resume_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::Inputs read,
+                  const std::vector<std::string>& pages, const files::Relocation& moved) {
+  // A job that may go back to an earlier checkpoint must learn now whether this one will do.
+  if (worker.host.saves() && !worker.host.may_go_back() && !worker.member_files)
+    worker.inputs.resume(std::move(inputs), libraries_to_check(worker));
+  else
+    worker.inputs.start(std::move(inputs), libraries_to_check(worker));
+  dense::together(worker.team, [&] {
+    if (worker.team.rank() != 0) return;
+    worker.written.restore(std::move(read), pages, moved);
+    if (!worker.inputs.is_behind()) worker.written.find_restored();
+  });
+}
+
+void return_to_files(Worker& worker) {
+  if (!worker.inputs.is_behind()) return;
+  worker.inputs.catch_up();
+  dense::together(worker.team, [&] {
+    if (worker.team.rank() == 0) worker.written.find_restored();
+  });
 }
 
 void run_step(Worker& worker, const plan::Measure& measure) {
@@ -226,6 +249,7 @@ void run_step(Worker& worker, const plan::Measure& measure) {
 }
 
 void read_input(Worker& worker, Instance& instance, const files::Location& location) {
+  return_to_files(worker);
   take_input(worker, instance, location, "");
 }
 

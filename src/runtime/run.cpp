@@ -40,7 +40,7 @@ void run(const job::Job& job, transport::Endpoint& endpoint, job::Host& host) {
     if (resumes)
       blaming_the_machine(resumes, endpoint.rank(), [&] { restore(worker, *images); });
     else
-      start_files(worker, {});
+      start_files(worker);
     images.reset();
     host.running(worker.progress.iterations);
 

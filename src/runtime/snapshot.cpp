@@ -433,8 +433,7 @@ Restored restore(Worker& worker, std::span<const job::SavedImage> images, Aim ai
     if (piece.key / kFirstPageOfInputs == 1) pages[piece.key] = decode<InputPage>(piece.read_all());
   add_pages(pages, inputs, read);
   if (aim == Aim::resume) {
-    start_files(worker, moved(inputs));
-    restore_writes(worker, std::move(read), pages_of_writes(first), moved);
+    resume_files(worker, moved(inputs), std::move(read), pages_of_writes(first), moved);
   } else {
     worker.inputs.start(moved(inputs), {});
   }

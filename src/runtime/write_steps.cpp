@@ -229,11 +229,6 @@ files::Location output_location(const Worker& worker, const plan::File& file) {
   return location;
 }
 
-void restore_writes(Worker& worker, dense::WrittenFiles::Inputs inputs,
-                    const std::vector<std::string>& pages, const files::Relocation& moved) {
-  on_rank_0(worker, [&] { worker.written.restore(std::move(inputs), pages, moved); });
-}
-
 void run_step(Worker& worker, const plan::Write& write) {
   worker.traps.settle();
   const files::Location location = output_location(worker, write.file);

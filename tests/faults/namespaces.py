@@ -91,6 +91,11 @@ class Namespaces:
     def isolate(self, name):
         self._run(self.hub, f"ip link set to-{name} nomaster")
 
+    def forget(self, name):
+        """Its hardware address, as the others would within a minute of its silence."""
+        for pid in self.machines.values():
+            self._run(pid, f"ip neigh flush to {self.addresses[name]}")
+
     def mend(self):
         for name, pid in self.machines.items():
             self._run(pid, "nft flush chain ip cuts in")

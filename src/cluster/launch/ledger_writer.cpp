@@ -86,8 +86,12 @@ void LedgerWriter::begin() {
 bool LedgerWriter::has_lost_directory() const {
   try {
     const node::JobFolder& folder = request_.job_folder;
-    return folder && !(folder->is_at_its_path() && is_named(*folder, "lock", lock_) &&
-                       folder->has("job.json") && !is_superseded());
+    if (!folder) return false;
+    // The mount may have come back since the first look.
+    const bool has_left =
+        !folder->is_at_its_path() && !node::is_unmounted(*folder) && !folder->is_at_its_path();
+    return has_left || !is_named(*folder, "lock", lock_) || !folder->has("job.json") ||
+           is_superseded();
   } catch (const WorldError&) {
     return false;
   }

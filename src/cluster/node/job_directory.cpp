@@ -94,8 +94,12 @@ bool JobDirectory::is_lost() const {
   bool is_lost = false;
   if_possible([&] {
     if (!borrowed_keys_.empty()) return put_back(folder_->path(), borrowed_keys_);
-    const auto file = open_own_file(folder_->path("keys/") + net::kCertificateFile, O_RDONLY);
-    is_lost = !file || file->read_to_end() != credentials_.authority;
+    // The mount may have come back since the first look.
+    const auto is_missing = [&] {
+      const auto file = open_own_file(folder_->path("keys/") + net::kCertificateFile, O_RDONLY);
+      return !file || file->read_to_end() != credentials_.authority;
+    };
+    is_lost = is_missing() && !is_unmounted(*folder_) && is_missing();
   });
   return is_lost || restarts_now() > restarts_;
 }

@@ -78,11 +78,6 @@ void note_if_reused(const fs::path& path, const fs::path& directory) try {
 
 bool is_job_directory(const OwnFolder& folder) { return folder.has("job.json"); }
 
-bool is_removed(const OwnFolder& folder) {
-  struct stat status;
-  return ::fstat(folder.descriptor().get(), &status) == 0 && status.st_nlink == 0;
-}
-
 void note_job_directory(const OwnFolder& store, const fs::path& directory) try {
   if (store.read(kDirectoryNote) == directory.string()) return;
   for (const fs::path& other : paths_in(fs::path(store.path()).parent_path()))

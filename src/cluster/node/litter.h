@@ -16,8 +16,6 @@ namespace tessel::node {
 
 /// False for a copy of only the keys and addresses, which says nothing of whether the job exists.
 bool is_job_directory(const OwnFolder& folder);
-/// Whether it has been removed, and not just renamed.
-bool is_removed(const OwnFolder& folder);
 
 /// These two leave notes in a store for a later `clean`. They do nothing if the disk fails.
 void note_job_directory(const OwnFolder& store, const std::filesystem::path& directory);

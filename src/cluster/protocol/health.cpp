@@ -116,7 +116,7 @@ std::optional<Slowness> Baseline::judge_delay(const Health& machine) const {
   constexpr double kNoise = 0.002;
   const double excess = machine.round_trip_s - median_.round_trip_s;
   if (median_.round_trip_s <= 0 || excess < kNoise + machine.wake_s + median_.wake_s ||
-      machine.round_trip_s < kOutlier * median_.round_trip_s)
+      machine.round_trip_s < kOutlier * median_.round_trip_s || judge_stillness(machine))
     return std::nullopt;
   return Slowness{Resource::network, excess * iterations_per_s_,
                   fmt::format("a round trip from it takes {:.1f} ms, and from the others {:.1f} ms",

@@ -68,12 +68,13 @@ void Coordinator::keep_accounts(Leading& phase) {
     const auto& found = findings.emplace_back(judge(baseline, follower));
     if (found && phase.leader.is_holder(peer)) costs.push_back(found->cost);
   }
-  const double unavoidable = unavoidable_cost(costs, std::ssize(followers_) - std::ssize(working));
+  const std::size_t spares = followers_.size() - working.size();
+  const double unavoidable = unavoidable_cost(costs, spares);
   // Where machines take turns at being slow, a spare would have its turn too.
   constexpr double kOutlier = 3;
   const auto median = debts_s.begin() + (debts_s.size() - 1) / 2;
   std::ranges::nth_element(debts_s, median);
-  const double usual_s = kOutlier * *median;
+  const double usual_s = std::max(kOutlier * *median, unavoidable_cost(debts_s, spares));
   for (auto found = findings.begin(); const auto& [peer, follower] : followers_) {
     const bool is_charged = reckon(phase, follower, baseline, *found++, unavoidable);
     const bool matters = phase.leader.is_holder(peer) || peer == self_;
@@ -149,7 +150,8 @@ bool Coordinator::can_do_without(const Follower& slow, int suspicion) const {
 /// which is never named.
 void Coordinator::name_if_lossy(const Follower& follower, const char* outlook) {
   const Account& account = accounts_.of(follower.profile.name);
-  if (account.slow_s() > 0 && account.slowness.resource == Resource::network && leader() &&
+  if (account.slow_s() > 0 && account.slowness.cost > 0 &&
+      account.slowness.resource == Resource::network && leader() &&
       leader()->is_holder(follower.profile.peer))
     name_straggler(follower, outlook);
 }

@@ -55,10 +55,18 @@ void Archive::damage(const CheckpointId& checkpoint) {
 FakeDisk::FakeDisk(Clock& clock, Process& process, Drive& drive, Archive& archive, Referee& referee)
     : clock_(clock), process_(process), drive_(drive), archive_(archive), referee_(referee) {}
 
+/// A disk that has stalled for as long as a swap takes has been slow, even if only by chance.
+Time FakeDisk::draw_duration(Time usual) {
+  const Time drawn = clock_.about(usual);
+  if (drawn > usual) drive_.stalled += drawn;
+  if (drive_.stalled >= std::chrono::duration<double>(protocol::kLeastPriceS))
+    referee_.slowed(process_.host());
+  return drawn + (drive_.slowdown - 1) * usual;
+}
+
 void FakeDisk::in_order(Action write, OnWritten then) {
   // The write lasts a little before the node hears so, and a crash may come between.
-  Time lasts = std::max(free_at_, clock_.now()) + clock_.about(drive_.latency) +
-               (drive_.slowdown - 1) * drive_.latency - clock_.now();
+  Time lasts = std::max(free_at_, clock_.now()) + draw_duration(drive_.latency) - clock_.now();
   Time heard = lasts + clock_.up_to(drive_.latency);
   free_at_ = clock_.now() + heard;
   // Overwriting needs no room, unless there is nothing to overwrite yet.
@@ -144,15 +152,14 @@ void FakeDisk::write_image(TileRun tiles, Image image, std::function<void(bool)>
   if (clock_.one_in(2)) spoilt.checkpoint = image.checkpoint;
   drive_.contents.put(name, slot, spoilt);
   ++pending_;
-  process_.after(clock_.about(10 * drive_.latency) + 10 * (drive_.slowdown - 1) * drive_.latency,
-                 [=, this] {
-                   --pending_;
-                   if (name.epoch < adopters_[tiles]) return;
-                   referee_.overwritten(copies()[name][slot].checkpoint, name.epoch);
-                   drive_.contents.put(name, slot, image);
-                   referee_.copy_synced(process_.host(), image.checkpoint, tiles);
-                   then(true);
-                 });
+  process_.after(draw_duration(10 * drive_.latency), [=, this] {
+    --pending_;
+    if (name.epoch < adopters_[tiles]) return;
+    referee_.overwritten(copies()[name][slot].checkpoint, name.epoch);
+    drive_.contents.put(name, slot, image);
+    referee_.copy_synced(process_.host(), image.checkpoint, tiles);
+    then(true);
+  });
 }
 
 const Image* FakeDisk::read_image(const CheckpointId& checkpoint, TileRun tiles) const {

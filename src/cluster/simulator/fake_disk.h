@@ -58,6 +58,7 @@ struct Drive {
   bool old = false;  // It was rolled back, and has been given no record since.
   Time latency{};
   int slowdown = 1;
+  Time stalled{};  // In all, by chance.
 };
 
 /// A node's use of its host's drive. A write that is under way when the node dies may be lost or
@@ -84,6 +85,8 @@ class FakeDisk final : public protocol::Disk {
   bool busy() const { return pending_ > 0; }
 
  private:
+  /// How long a write takes that usually takes so long.
+  Time draw_duration(Time usual);
   void in_order(Action write, OnWritten then);
 
   Clock& clock_;

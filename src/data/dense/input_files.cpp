@@ -65,8 +65,27 @@ void InputFiles::start(job::Inputs saved, Libraries libraries) {
         host_.read_input({.kind = Kind::library, .path = path, .called = name, .hash = hash});
     return;
   }
+  learn(std::move(saved), [&] { return host_.known_inputs(); });
+  check_libraries();
+}
+
+void InputFiles::resume(job::Inputs saved, Libraries libraries) {
+  libraries_ = std::move(libraries);
+  learn(std::move(saved), [&] { return submitters_; });
+  check_libraries();
+  is_behind_ = true;
+}
+
+void InputFiles::catch_up() {
+  job::Inputs saved;
+  for (const job::Input* input : order_) saved.emplace(input->name(), *input);
+  learn(std::move(saved), [&] { return host_.known_inputs(); });
+  is_behind_ = false;
+}
+
+void InputFiles::learn(job::Inputs saved, const std::function<job::Inputs()>& known_inputs) {
   const std::string bytes = from_rank_0(team_, [&] {
-    job::Inputs known = host_.known_inputs();
+    job::Inputs known = known_inputs();
     for (const auto& [name, input] : saved) {
       if (!job::contradiction(known, input)) continue;
       host_.lacks(input.path);
@@ -90,7 +109,6 @@ void InputFiles::start(job::Inputs saved, Libraries libraries) {
     else if (inputs_.emplace(name, input).second)
       to_come_.insert(name);
   }
-  check_libraries();
 }
 
 bool InputFiles::add(const job::Input& input) {

@@ -30,11 +30,20 @@ class InputFiles {
   using Libraries = std::map<std::string, std::string>;
 
   InputFiles(collectives::Team& team, const job::Job& job, job::Host& host)
-      : team_(team), host_(host), guests_(job.guests), borrowers_(team, job, host) {}
+      : team_(team),
+        host_(host),
+        submitters_(job.inputs),
+        guests_(job.guests),
+        borrowers_(team, job, host) {}
 
   /// Comes first. Learns what the job has read: before the checkpoint that lists `saved`, or after
   /// it. Throws `files::Changed` if those disagree, or if a library has changed.
   void start(job::Inputs saved, Libraries libraries);
+  /// In its place, for a recovery. It leaves the job's directory alone, whose server may hang, and
+  /// so `is_behind` on what lost epochs have read. Until `catch_up`, no file may be used.
+  void resume(job::Inputs saved, Libraries libraries);
+  bool is_behind() const { return is_behind_; }
+  void catch_up();
 
   /// To be called before each reading, which takes about `bytes`. `called` is as in job::Input.
   /// Returns what to read.
@@ -72,6 +81,7 @@ class InputFiles {
     double bytes_read_since = 0;
   };
 
+  void learn(job::Inputs saved, const std::function<job::Inputs()>& known_inputs);
   std::string machine_of(Rank rank);
   std::string path_here(const job::Input& input) const;
   Stamps stamps_of(const std::function<std::string()>& path);
@@ -90,6 +100,8 @@ class InputFiles {
 
   collectives::Team& team_;
   job::Host& host_;
+  const job::Inputs& submitters_;
+  bool is_behind_ = false;
   job::Guests guests_;
   Borrowers borrowers_;  // Of the open input.
   files::WritersWatch writers_;

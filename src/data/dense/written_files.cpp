@@ -52,16 +52,17 @@ void WrittenFiles::restore(Inputs inputs, const std::vector<std::string>& pages,
   for (auto& [identity, path] : inputs_.first_paths) path = moved(path);
   for (const auto& [path, identity] : inputs.identities) inputs_.identities[moved(path)] = identity;
   for (const std::string& path : inputs.paths) inputs_.paths.insert(moved(path));
-  for (const std::string& path : inputs_.paths) read_.insert(entry_of(path));
-  for (const auto& [path, intake] : inputs.intakes) note_intake(moved(path), intake);
+  for (const auto& [path, intake] : inputs.intakes)
+    inputs_.intakes.emplace_back(moved(path), intake);
   for (const std::string& page : pages)
     std::ranges::move(encoding::decode<std::vector<job::Output>>(page).value(),
                       std::back_inserter(list_));
   for (job::Output& write : list_) {
     write.file.path = moved(write.file.path);
     write.shown = moved(write.shown);
+    writes_ = std::max(writes_, write.number);
   }
-  for (std::size_t place = 0; place < list_.size(); ++place) index(place);
+  for (std::size_t page = 0; page * kPageWrites < list_.size(); ++page) changed_pages_.insert(page);
   writes_in_snapshot_ = writes_;
   if (!host_.saves()) {
     // Each run on one machine has stages of its own, to which the files have been brought.
@@ -69,6 +70,14 @@ void WrittenFiles::restore(Inputs inputs, const std::vector<std::string>& pages,
       write.file.stage = files::stage_name(job_.name, job_.secret, write.file.path);
   }
   if (!list_.empty()) host_.wrote(list_);
+}
+
+void WrittenFiles::find_restored() {
+  for (const std::string& path : inputs_.paths) read_.insert(entry_of(path));
+  for (const auto& [path, intake] : inputs_.intakes) table_.add(path, intake);
+  const std::set<std::size_t> changed = changed_pages_;
+  for (std::size_t place = 0; place < list_.size(); ++place) index(place);
+  changed_pages_ = changed;
   // Otherwise a file that is missing may never be read.
   if (!host_.may_go_back()) return;
   for (const auto& [entry, file] : files_) {

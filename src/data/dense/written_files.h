@@ -65,9 +65,11 @@ class WrittenFiles {
 
   const Inputs& inputs() const { return inputs_; }
   const std::vector<Page>& snapshot();
-  /// Throws `files::Changed` if a file that may be read back is not as the job left it.
+  /// Looks at no file. It is then fit for a `snapshot`, and for all else after `find_restored`.
   void restore(Inputs inputs, const std::vector<std::string>& pages,
                const files::Relocation& moved = {});
+  /// Throws `files::Changed` if a file that may be read back is not as the job left it.
+  void find_restored();
 
   /// The last write of each series, in the order in which those began.
   const std::vector<job::Output>& list() const { return list_; }

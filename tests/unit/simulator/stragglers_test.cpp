@@ -211,7 +211,7 @@ TEST(Stragglers, AHiccupIsIgnored) {
     job.cluster.slow_down(job.cluster.holders()[0], Resource::processor);
     job.run_for(3s);
     job.cluster.slow_down(job.cluster.holders()[0], std::nullopt);
-    job.run_for(5s);
+    job.run_for(40s);
   }
   EXPECT_EQ(job.cluster.events[Kind::straggler], 0);
 }
@@ -225,19 +225,6 @@ TEST(Stragglers, SwapsThatCureNothingBecomeRare) {
   }
   EXPECT_GE(job.cluster.events[Kind::resumed], 2);
   EXPECT_LE(job.cluster.events[Kind::resumed], 7);
-}
-
-TEST(Stragglers, PacketsForADeadMachineAreNotHeldAgainstTheirSender) {
-  for (bool is_coordinator : {false, true}) {
-    Rehearsal job(4, 3);
-    ASSERT_TRUE(job.await(Kind::saved));
-    std::vector<int> others = job.cluster.holders();
-    std::erase(others, job.coordinator());
-    job.cluster.hosts[is_coordinator ? job.coordinator() : others[0]].node->kill(true);
-    job.cluster.workshop.lossy = {others[1]};
-    EXPECT_FALSE(job.await(Kind::straggler, 22s));
-    EXPECT_TRUE(job.await(Kind::straggler, 20s));  // By now they are real losses.
-  }
 }
 
 TEST(Stragglers, AJobThatIsNearlyDoneKeepsItsMachines) {

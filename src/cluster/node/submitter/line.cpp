@@ -90,7 +90,7 @@ void Call::wait(const std::function<bool()>& done) {
 }
 
 bool SubmitterLine::shares_job_directory() const {
-  return files::Signs(job_.name).has_sign(directory_.folder()->path());
+  return files::Signs(job_.name).has_sign(directory_().folder()->path());
 }
 
 std::vector<std::string> SubmitterLine::addresses() const {
@@ -105,7 +105,7 @@ std::optional<Answer> SubmitterLine::try_once(const Heading& heading, const Exch
   silent_.reset();
   const std::string asked = recipient();
   for (const std::string& address : addresses()) {
-    auto call = std::make_unique<Call>(directory_.security(), address, heading, patience);
+    auto call = std::make_unique<Call>(directory_().security(), address, heading, patience);
     try {
       return exchange(call);
     } catch (const NoAnswer& error) {

@@ -56,9 +56,10 @@ class SubmitterLine {
   static Answer just_answer(std::unique_ptr<Call>& call) { return call->answer(); }
 
   /// `reception` gives the latest submitter that has been heard of, if any.
-  SubmitterLine(const job::Job& job, const JobDirectory& directory,
+  /// The `directory` is asked for only when it is needed, from any thread.
+  SubmitterLine(const job::Job& job, std::function<const JobDirectory&()> directory,
                 std::function<protocol::Recipient()> reception)
-      : job_(job), directory_(directory), reception_(std::move(reception)) {}
+      : job_(job), directory_(std::move(directory)), reception_(std::move(reception)) {}
 
   /// A new line to the same place. Any thread may call this.
   SubmitterLine another() const { return {job_, directory_, reception_}; }
@@ -80,7 +81,7 @@ class SubmitterLine {
   std::vector<std::string> addresses() const;
 
   const job::Job& job_;
-  const JobDirectory& directory_;
+  std::function<const JobDirectory&()> directory_;
   std::function<protocol::Recipient()> reception_;
   std::optional<std::string> silent_;
   bool was_reached_ = false;  // By the last try.

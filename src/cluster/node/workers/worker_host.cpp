@@ -51,6 +51,7 @@ void WorkerHost::load_checkpoint() {
 }
 
 const JobDirectory& WorkerHost::directory() const {
+  const std::lock_guard lock(directory_mutex_);
   try {
     if (!directory_) directory_.emplace(open_job_folder(order_.job_directory), order_.restarts);
   } catch (const UserError& error) {
@@ -63,7 +64,13 @@ const JobDirectory& WorkerHost::directory() const {
 job::Outlet* WorkerHost::outlet() {
   if (!sender_)
     sender_.emplace(
-        job_, directory(), [this] { return directory().has_ended(order_.closings); },
+        job_, directory(),
+        [this] {
+          // The outputs may have gone with it, and would then be written under the mount point.
+          if (is_unmounted(*directory().folder()))
+            throw WorldError("the file system of " + order_.job_directory + " is not mounted");
+          return directory().has_ended(order_.closings);
+        },
         line_to_submitter());
   return &*sender_;
 }
@@ -75,7 +82,10 @@ files::Lender* WorkerHost::lender() {
 }
 
 SubmitterLine WorkerHost::line_to_submitter() const {
-  return {job_, directory(), [this] { return board_.reception(); }};
+  return {job_, [this]() -> auto& {return directory();
+}
+, [this] { return board_.reception(); }
+};  // namespace tessel::node
 }
 
 InputList WorkerHost::input_list() const {
@@ -86,7 +96,8 @@ void WorkerHost::read_inputs(const job::Inputs& inputs) {
   constexpr std::size_t kBatch = 256;
   says::Read batch;
   for (const auto& [name, input] : inputs) {
-    if (!listed_.contains(name)) input_list().add(input);
+    // Rank 0 of a recovery comes to the list later, and then reports these again.
+    if (listed_ ? !listed_->contains(name) : rank_ != 0) input_list().add(input);
     batch.inputs.push_back(input);
     if (batch.inputs.size() == kBatch) tell(std::exchange(batch, {}));
   }
@@ -96,7 +107,7 @@ void WorkerHost::read_inputs(const job::Inputs& inputs) {
 job::Inputs WorkerHost::known_inputs() {
   listed_ = input_list().read();
   job::Inputs inputs = job_.inputs;
-  inputs.insert(listed_.begin(), listed_.end());
+  inputs.insert(listed_->begin(), listed_->end());
   return inputs;
 }
 

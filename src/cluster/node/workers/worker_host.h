@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "base/job/host.h"
 #include "cluster/checkpoint/stager.h"
 #include "cluster/checkpoint/trickle.h"
@@ -104,10 +106,11 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   job::ClosingLines printed_, printed_by_iteration_;
   std::map<job::Point, job::ClosingLines> printed_by_snapshot_;  // The last two.
   volatile std::int64_t& last_line_;
+  mutable std::mutex directory_mutex_;
   mutable std::optional<JobDirectory> directory_;
   std::optional<Sender> sender_;
   std::optional<Borrower> borrower_;
-  job::Inputs listed_;  // In this machine's job directory, when the worker started.
+  std::optional<job::Inputs> listed_;    // In this machine's job directory, when it was read.
   std::vector<says::Line> saved_lines_;  // The checkpoint's. They follow the news of its inputs.
   protocol::PaceMeter meter_;
   /// These are of the last checkpoint that it has begun to stage, unless that was loaded.

@@ -1,0 +1,127 @@
+"""Trouble that comes and goes, of machines and of the file server. The simulator's tests have the rest of the rules."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+import numpy as np
+import pytest
+
+from faults.jobs import library
+from support import events_in, wait_until
+
+
+def cost_of(job, name):
+    return next(machine["cost_s"] for machine in job.machines() if machine["name"] == name)
+
+
+def test_a_machine_whose_workers_are_killed_between_saves_is_replaced(integer_job):
+    job = integer_job.start(machines=3, processes=3)
+    victim, kills = job.followers()[0], 0
+    while victim in job.working():
+        assert (kills := kills + 1) < 10
+        job.kill_worker(job.working().index(victim))
+        job.wait_for_recovery()
+        job.wait_for("saved")
+    assert cost_of(job, victim) > 0 and "has cost the job" in job.tessel("status", "job").stdout
+    job.finish()
+
+
+def test_calls_to_spares_that_are_switched_off_are_held_against_nobody(integer_job, namespaces):
+    job = integer_job.start(machines=4, spares=3, namespaces=namespaces)
+    for spare in set(job.nodes) - set(job.working()) - {job.coordinator()}:
+        namespaces.isolate(spare)
+        job.kill(spare)
+        namespaces.forget(spare)
+    time.sleep(30)
+    assert not job.events("straggler") and not job.events("resumed")
+    job.finish()
+
+
+SERVED = """
+extern fn note(step: int) -> int from "LIBRARY"
+input b: [0..1000] f64
+var m: [0..1000] f64
+iterate k in 0..100000 {
+  m = 0.5 * m + sum(m) * 1e-9 + b
+  assert note(k) == 0
+}
+output m
+"""
+NOTE = r"""
+#include <stdio.h>
+#include <unistd.h>
+long note(long step) {
+  while (step == 99999 && access("HERE/slow", F_OK) == 0) usleep(5000);
+  if (access("HERE/slow", F_OK) != 0) return 0;
+  FILE* pids = fopen("HERE/pids", "a");
+  fprintf(pids, "%d\n", getpid());
+  fclose(pids);
+  return usleep(5000);
+}
+"""
+
+
+class ServedJob:
+    """Its input, its directory and its output are in `share`, on which a test mounts what it likes."""
+
+    def __init__(self, tessel, namespaces):
+        self.tessel, self.prefix, self.share = tessel, namespaces.enter(namespaces.hub), tessel.directory / "share"
+        self.share.mkdir()
+        np.save(self.share / "b.npy", np.arange(1000.0))
+        self.command = ["run", tessel.write(SERVED.replace("LIBRARY", library(tessel, "note.so", NOTE))), "--input", "share", "--tiles", 2]
+        tessel(*self.command, "-n", 1, "--output", "expected")
+
+    def start(self):
+        self.tessel.write("", "slow")
+        self.client = self.tessel.start(*self.command, "-n", 2, "--simulate-machines", 2, "--spares", 1, "--job", "share/job", "--output", "share/out",
+                                        "--allow-memory-scratch", "--scratch", "disks", "--events", "events", prefix=self.prefix)
+        self.wait_for_saves(3)
+
+    def wait_for_saves(self, count):
+        count += len(self.events("saved"))
+        wait_until(lambda: len(self.events("saved")) >= count or self.client.process.poll() is not None, "some saves")
+
+    def events(self, name):
+        return events_in(self.tessel.directory / "events", name)
+
+    def pids(self):
+        return (self.tessel.directory / "pids").read_text().split("\n")[:-1]
+
+    def finish(self):
+        (self.tessel.directory / "slow").unlink()
+        self.client.wait()
+        assert (self.share / "out/m.npy").read_bytes() == (self.tessel.directory / "expected/m.npy").read_bytes()
+
+
+def test_a_job_recovers_while_its_file_server_hangs(tessel, namespaces):
+    if not shutil.which("bindfs") or not os.access("/dev/fuse", os.W_OK):
+        pytest.skip("this needs bindfs, and FUSE")
+    job = ServedJob(tessel, namespaces)
+    server = tessel.start_other(*job.prefix, "bindfs", "-f", "-o", "attr_timeout=0,entry_timeout=0", job.share, job.share)
+    wait_until(lambda: subprocess.run([*job.prefix, "mountpoint", "-q", job.share]).returncode == 0, "the mount")
+    job.start()
+    status = json.loads(tessel("status", "share/job", "--json", prefix=job.prefix).stdout)
+    victim = next(one["workers"][0]["pid"] for one in status["machines"] if one["workers"])
+    earlier = set(job.pids())
+    os.kill(server.pid, signal.SIGSTOP)
+    try:
+        os.kill(victim, signal.SIGKILL)
+        wait_until(lambda: sum(pid not in earlier for pid in job.pids()) > 400, "new workers to get past some saves")
+    finally:
+        os.kill(server.pid, signal.SIGCONT)
+    job.finish()
+
+
+def test_a_mount_that_has_gone_is_waited_for(tessel, namespaces):
+    job = ServedJob(tessel, namespaces)
+    job.start()
+    subprocess.run([*job.prefix, "mount", "-t", "tmpfs", "none", job.share], check=True)
+    time.sleep(3)  # Each process looks at the directory every second.
+    job.wait_for_saves(2)
+    subprocess.run([*job.prefix, "umount", job.share], check=True)
+    job.finish()
+    assert not job.events("resumed")
