@@ -199,11 +199,14 @@ void Gauges::add_round_trips(protocol::Health& health) const {
 protocol::Health Gauges::health_between(const Sample& first, const Sample& last) const {
   const auto gain = [&](auto total) { return double(last.*total - first.*total); };
   const double seconds = gain(&Sample::time_s);
+  const auto share_of_last_second = [&](int Sample::*ticks) {
+    return float(last.*ticks - samples_.end()[-2].*ticks) / protocol::ticks::second;
+  };
   const double lost = std::max(0.0, gain(&Sample::lost));
   protocol::Health health{.processors = name_processors(),
                           .starved = float(starvation_between(first, last)),
-                          .disk_busy = float(gain(&Sample::busy_ticks) / gain(&Sample::ticks)),
-                          .held = float(gain(&Sample::held_ticks) / gain(&Sample::ticks)),
+                          .disk_busy = share_of_last_second(&Sample::busy_ticks),
+                          .held = share_of_last_second(&Sample::held_ticks),
                           .written_bytes = float(disk_.bytes - bytes_before_),
                           .wake_s = float(wake_between(first, last)),
                           .lost_per_s = float(lost / seconds),

@@ -11,6 +11,8 @@ namespace {
 constexpr double kGreatestCost = 0.95;
 /// Healthy machines differ too, so a gauge must read this many times the median.
 constexpr double kOutlier = 4;
+/// An iteration waits for about so many round trips to each machine: for a halo, and for a sum.
+constexpr double kTripsEach = 2;
 
 /// The lower median, so that of two machines the better one is the measure.
 float median_of(std::span<const Health> machines, float Health::*gauge) {
@@ -87,14 +89,13 @@ std::optional<Slowness> Baseline::judge_stillness(const Health& machine) const {
 }
 
 /// Whatever delays these small messages, such as packets lost on the way in or a stutter too quick
-/// to be seen otherwise, keeps the workers waiting too, and an iteration has at least two such
-/// trips. A busy link seldom does.
+/// to be seen otherwise, keeps the workers waiting too. A busy link seldom does.
 std::optional<Slowness> Baseline::judge_lateness(const Health& machine) const {
   constexpr double kLeastLate = 0.1;
   if (machine.late < std::max(kLeastLate, kOutlier * median_.late) ||
       machine.wake_s > kLongestWakeS || judge_stillness(machine))
     return std::nullopt;
-  return Slowness{Resource::network, 2 * (machine.late - median_.late),
+  return Slowness{Resource::network, kTripsEach * (machine.late - median_.late),
                   fmt::format("{:.0f}% of its round trips are late, and {:.0f}% of the others'",
                               100 * machine.late, 100 * median_.late)};
 }
@@ -110,15 +111,15 @@ std::optional<Slowness> Baseline::judge_disk(const Health& machine) const {
                               100 * machine.disk_busy, 100 * median_.disk_busy)};
 }
 
-/// An iteration waits for at least one message from each machine. A round trip includes the waking
-/// of both nodes, which on crowded processors takes longer than any network.
+/// A narrow link shows here too, by its queue. A round trip includes the waking of both nodes,
+/// which on crowded processors takes longer than any network.
 std::optional<Slowness> Baseline::judge_delay(const Health& machine) const {
   constexpr double kNoise = 0.002;
   const double excess = machine.round_trip_s - median_.round_trip_s;
   if (median_.round_trip_s <= 0 || excess < kNoise + machine.wake_s + median_.wake_s ||
       machine.round_trip_s < kOutlier * median_.round_trip_s || judge_stillness(machine))
     return std::nullopt;
-  return Slowness{Resource::network, excess * iterations_per_s_,
+  return Slowness{Resource::network, kTripsEach * excess * iterations_per_s_,
                   fmt::format("a round trip from it takes {:.1f} ms, and from the others {:.1f} ms",
                               1e3 * machine.round_trip_s, 1e3 * median_.round_trip_s)};
 }
