@@ -146,7 +146,7 @@ def kill_while_the_server_hangs(site: Site) -> None:
 def unmount(site: Site) -> None:
     site.strike()
     for words in ["mount", "-t", "tmpfs", "-o", "ro", "none"], ["umount"]:
-        for prefix in site.hub, *(machine.prefix for machine in site.machines):
+        for prefix in [site.hub] + [machine.prefix for machine in site.machines]:
             subprocess.run([*prefix, *words, site.share], check=True)
         site.wait(10)
 
