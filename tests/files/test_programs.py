@@ -189,3 +189,15 @@ def test_a_format_that_cannot_hold_an_output_is_refused_before_the_work(tessel, 
 def test_a_job_that_saves_may_bind_an_input_to_a_file_that_it_writes_first(tessel):
     program = tessel.write("var first: [0..4] f64 = 2\noutput first\ninput second: [0..4] f64\nprint sum(second)")
     assert tessel("run", program, "-n", 2, "--simulate-machines", 2, "--bind", "input:second=first.npy").stdout == "8\n"
+
+
+@pytest.mark.parametrize("how", [["--interpret"], ["-n", 3]])
+def test_a_vector_of_cells_is_read_for_a_grid(tessel, tmp_path, how):
+    program = tessel.write("region Grid = [0..3, 0..4]\ninput model: [Grid] f64\noutput same = model")
+    np.save(tmp_path / "model.npy", np.arange(12.0))
+    tessel("run", program, *how)
+    assert np.array_equal(np.load(tmp_path / "same.npy"), np.arange(12.0).reshape(3, 4))
+    product = tessel.write("input model: [0..3, 0..4] f64\nvar y: [0..3] f64\n[i in 0..3] y = sum[j in 0..4](model[i, j] * j)\nprint y", "product.tsl")
+    assert tessel("run", product, *how).stdout == "[14 38 62]\n"
+    np.save(tmp_path / "model.npy", np.arange(11.0))
+    assert "(3, 4) or (12,), but found (11,)" in tessel("run", program, *how, status=1).stderr

@@ -78,7 +78,11 @@ Match match_source(const Source& source, const Declared& array) {
   Match match{.item = item_of(source, array.element, inner), .view = {array.shape}};
   match.view.shape.insert(match.view.shape.end(), inner.begin(), inner.end());
   std::vector<std::string> expected;
-  for (Splits splits : allowed_splits(source, array, inner)) {
+  std::vector<Splits> allowed = allowed_splits(source, array, inner);
+  // A vector may hold all the elements, though it cannot give the size of a `?`.
+  if (array.shape.size() > 1 && source.shape.size() == 1 + inner.size())
+    allowed.push_back({int(array.shape.size())});
+  for (Splits splits : allowed) {
     const bool is_one_element = splits.empty() && !array.shape.empty();
     if (is_one_element && array.shape[0] != 1) continue;
     splits.insert(splits.end(), inner.size(), 1);
