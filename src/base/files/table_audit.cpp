@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 #include <set>
 
 #include "base/files/table_totals.h"
@@ -222,11 +223,15 @@ class ExtraCells {
   std::set<std::string> labels_;
 };
 
-/// Whether it starts with a number in which a point would separate thousands: `0,5`, `1.234,5 kg`
-/// or `1.234.567`. A list such as `1,2` cannot be told from one.
+/// Whether it has a number in which a point would separate thousands, with no letter before it:
+/// `0,5`, `1 234,5 kg`, `<,5` or `1.234.567`. A list such as `1,2` cannot be told from one.
 bool may_group_by_points(std::string_view cell) {
-  if (!starts_as_number(cell)) return false;
-  cell = cell.substr(0, cell.find_first_not_of("0123456789.,", 1));
+  constexpr std::string_view kOfNumbers = "0123456789.,";
+  const std::size_t mark = cell.find_first_of(".,");
+  const auto is_letter = [](unsigned char letter) { return std::isalpha(letter) != 0; };
+  if (mark == kNone || std::ranges::any_of(cell.substr(0, mark), is_letter)) return false;
+  cell.remove_prefix(cell.find_last_not_of(kOfNumbers, mark) + 1);
+  cell = cell.substr(0, cell.find_first_not_of(kOfNumbers));
   const std::size_t comma = cell.find(',');
   if (comma != kNone)
     return comma + 1 < cell.size() && cell.find_first_of(".,", comma + 1) == kNone &&
