@@ -391,3 +391,15 @@ def test_waveform_inversion_fits_its_data(tessel):
     _, out = run(tessel, "waveform_inversion", "-n 2 --job job", shots=2, **sizes)
     assert np.linalg.norm(survey(out["vp"]) - observed) < 0.1 * np.linalg.norm(survey(start) - observed)
     assert_drawn(tessel, out["vp"])
+
+
+@WAYS
+def test_the_chains_find_the_gaussian_posterior(tessel, way):
+    _, out = run(tessel, "posterior", way, n=4)
+    variance = 1 / (1 / 0.2**2 + 1 / 0.5**2)
+    mean = variance * (out["measured"] / 0.2**2 + 3 / 0.5**2)
+    np.testing.assert_allclose(out["speed"], mean, atol=0.03)
+    np.testing.assert_allclose(out["uncertainty"], np.sqrt(variance), rtol=0.1)
+    np.testing.assert_allclose(out["least_misfit"], (out["measured"] - 3) ** 2 / (0.2**2 + 0.5**2) / 2, atol=1e-4)
+    assert (out["marginal"].sum(axis=2) == 5000).all()
+    np.testing.assert_allclose(out["marginal"] @ np.linspace(2.05, 3.95, 20) / 5000, out["speed"], atol=0.005)

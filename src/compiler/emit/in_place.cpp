@@ -9,6 +9,8 @@ namespace {
 
 using namespace ir;
 
+constexpr std::size_t kFitsInRegisters = 64;
+
 /// A variable under fields and subscripts, from the variable outwards. Empty for a computed value.
 std::vector<const Expr*> path_of(const Expr& expr) {
   if (expr.op == Op::variable) return {&expr};
@@ -92,11 +94,63 @@ void return_through(tree::Block& block, const Expr& parameter) {
   }
 }
 
+int count_uses(const loops::Code& code, const Expr& local) {
+  int count = 0;
+  for (const loops::Instruction& instruction : code)
+    for (const Expr* value : values_of(instruction))
+      walk(*value, [&](const Expr& part) { count += is_variable(part, VariableId(local.id)); });
+  return count;
+}
+
+/// The place of the instruction whose result `value` is.
+std::optional<std::size_t> maker_of(const loops::Code& code, const Expr& value) {
+  for (std::size_t at = 0; at < code.size() && value.op == Op::variable; ++at)
+    if (code[at].result && code[at].result->id == value.id) return at;
+  return std::nullopt;
+}
+
+std::optional<ElementUpdate> update_by(const Program& program, const loops::Code& code,
+                                       std::size_t store) {
+  const auto& [element, value] = *code[store].as<loops::Store>();
+  const auto call = maker_of(code, value);
+  const auto* let = call ? code[*call].as<loops::Let>() : nullptr;
+  if (size_of(value.type) <= kFitsInRegisters || !let || let->value.op != Op::call ||
+      is_recursive(program.source, tree::FunctionId(let->value.id)) ||
+      std::ranges::count(let->value.operands, tree::Builtin::fetched, &Expr::builtin) > 0)
+    return std::nullopt;
+  const auto &mask = code[store].mask, &own_mask = code[*call].mask;
+  if (mask.has_value() != own_mask.has_value() || (mask && !same(*mask, *own_mask)))
+    return std::nullopt;
+  // Nothing else may see the array's old elements, or replace the new one while that is in use.
+  const auto names_array = [&](const loops::Instruction& other) {
+    const auto* load = other.as<loops::Load>();
+    const auto* stored = other.as<loops::Store>();
+    return (load || stored) &&
+           array_of(load ? load->element : stored->element) == array_of(element);
+  };
+  if (std::ranges::count_if(code, names_array) != 2) return std::nullopt;
+  for (std::size_t i = 0; i < let->value.operands.size(); ++i) {
+    const Expr& argument = let->value.operands[i];
+    const auto maker = maker_of(code, argument);
+    const auto* load = maker ? code[*maker].as<loops::Load>() : nullptr;
+    if (load && same(load->element, element) && count_uses(code, argument) == 1)
+      return ElementUpdate{*maker, *call, store, i};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+std::vector<ElementUpdate> element_updates(const Program& program, const loops::Code& code) {
+  std::vector<ElementUpdate> updates;
+  for (std::size_t at = 0; at < code.size(); ++at)
+    if (code[at].as<loops::Store>())
+      if (const auto update = update_by(program, code, at)) updates.push_back(*update);
+  return updates;
+}
 
 std::optional<std::size_t> updated_argument(const Program& program, EffectAnalysis& effects,
                                             const tree::Assign& assign) {
-  constexpr std::size_t kFitsInRegisters = 64;
   const auto& [target, call] = assign;
   const tree::FunctionId function(call.id);
   if (call.op != Op::call || size_of(target.type) <= kFitsInRegisters ||

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "compiler/emit/in_place.h"
 #include "compiler/emit/loop_nest.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/reduction_traits.h"
@@ -18,11 +19,16 @@ class Speller {
 
   /// Neighbours with one mask share a branch, and so a scope for their locals.
   std::string spell(const loops::Code& code) {
+    const std::map<std::size_t, std::string> in_place = spell_updates(code);
     std::string lines;
     for (auto next = code.begin(); next != code.end();) {
       const std::string mask = mask_of(*next);
       std::string branch;
       for (; next != code.end() && mask_of(*next) == mask; ++next) {
+        if (const auto own = in_place.find(next - code.begin()); own != in_place.end()) {
+          branch += own->second;
+          continue;
+        }
         std::string work = std::visit([this](const auto& s) { return spell(s); }, next->work);
         if (next->remembered_along && next->result)
           work = fmt::format("recalls ? recalled{}[x] : {}({})", next->result->id,
@@ -59,6 +65,29 @@ class Speller {
   std::string address(plan::ColumnId column) {
     text_.columns.insert(column.value);
     return fmt::format("c{}[x]", column.value);
+  }
+
+  /// What stands for the instructions that update a large element, which is then never copied.
+  std::map<std::size_t, std::string> spell_updates(const loops::Code& code) {
+    std::map<std::size_t, std::string> lines;
+    for (const ElementUpdate& update : element_updates(writer_.program, code)) {
+      const Expr& element = code[update.store].as<loops::Store>()->element;
+      const Expr& call = code[update.call].as<loops::Let>()->value;
+      const std::string place = address(element);
+      if (place != address(code[update.load].as<loops::Load>()->element)) continue;
+      text_.in_place.insert(operands_.find(element).operand);
+      text_.variables.merge(writer_.effects.of(call).variables.read);
+      std::vector<std::string> arguments;
+      for (const Expr& operand : call.operands) arguments.push_back(value(operand));
+      arguments[update.argument] = place;
+      lines[update.load] = lines[update.store] = "";
+      lines[update.call] =
+          fmt::format("{};\nconst auto& {} = {};\n",
+                      writer_.call(tree::FunctionId(call.id),
+                                   fmt::format("{}", fmt::join(arguments, ", ")), update.argument),
+                      value(*code[update.call].result), place);
+    }
+    return lines;
   }
 
   std::string spell(const loops::Load& load) {

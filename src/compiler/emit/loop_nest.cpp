@@ -165,7 +165,7 @@ class NestWriter {
   std::vector<std::uint32_t> streams() const {
     std::map<ArrayId, std::pair<std::vector<std::int64_t>, std::uint32_t>> leading;
     for (std::uint32_t i : nest_.operands) {
-      if (operands_.known_step(i) != 1) continue;
+      if (operands_.known_step(i) != 1 || nest_.in_place.contains(i)) continue;
       const plan::Access& access = operands_.list()[i].access;
       std::vector<std::int64_t> shift;
       for (const plan::Subscript& subscript : access.subscripts)

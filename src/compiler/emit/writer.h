@@ -85,15 +85,16 @@ class Writer {
   EffectAnalysis effects;
   plan::Plan plan;
 
+  /// If a parameter is `in_place`, calls the version that leaves its result there.
+  std::string call(tree::FunctionId function, const std::string& arguments,
+                   std::optional<std::size_t> in_place = {});
+
  private:
   std::string list(const std::vector<Expr>& exprs, const ElementName& element);
   std::string lazy(const Expr& expr, const ElementName& element);
   bool can_blend(const Expr& value);
   std::string selection(const Expr& select, const ElementName& element);
   std::string branch(const tree::If& branch);
-  /// If a parameter is `in_place`, calls the version that leaves its result there.
-  std::string call(tree::FunctionId function, const std::string& arguments,
-                   std::optional<std::size_t> in_place = {});
   bool is_inlined(tree::FunctionId function);
   std::size_t nodes_inlined_into(tree::FunctionId function);
   std::string assignment(const tree::Assign& assign);

@@ -11,6 +11,7 @@
 #include "front/check/facts.h"
 #include "front/check/field_stores.h"
 #include "front/check/group_statements.h"
+#include "front/check/kept_states.h"
 #include "front/check/places.h"
 #include "front/check/statements.h"
 #include "front/check/stores.h"
@@ -108,12 +109,23 @@ void assign_to_tuple(Context& context, const syntax::Assign& statement, Span spa
 void assign(Context& context, Span written, Expr target, std::optional<Operator> op, Expr value,
             Span span) {
   const bool to_array = root_of(target).op == Op::element, parallel = !context.domains.empty();
+  if (parallel && !to_array && op == Operator::add && holds_state(target.type)) {
+    for (const Expr* part : {&target, &value})
+      if (const Expr* index = find_free_index(
+              context, *part,
+              part == &value ? context.domains.back().indices : std::vector<VariableId>()))
+        throw Mistake("outer-index", index->span, "one state cannot follow this index")
+            .help("keep the states in a distributed array");
+    Expr all = state_of_all(context, target.type, context.domains.back(), std::move(value), span);
+    Expr joined = take_into(context, target, std::move(all), span);
+    return emit(context, tree::Assign{std::move(target), std::move(joined)}, span);
+  }
   if (parallel && !to_array)
     throw Mistake("scalar-in-parallel", written,
                   "{} is one value, but this statement runs for each element",
                   quote(context, written))
         .help("to gather elements into one value, use a reduction: `total = sum[Grid](a)`");
-  mark_update(target, op, value);
+  if (!holds_state(target.type)) mark_update(target, op, value);
   const Update update{op, fmt::format("a value for {}", quote(context, written)), span};
   if (parallel)
     return store_to(context, context.domains.back(), std::move(target), std::move(value), update);

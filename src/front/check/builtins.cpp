@@ -9,6 +9,7 @@ const BuiltinRules& rules() {
     add_number_builtins(made);
     add_region_builtins(made);
     add_fourier_builtins(made);
+    add_state_builtins(made);
     add_text_builtins(made);
     return made;
   }();

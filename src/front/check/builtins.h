@@ -27,6 +27,7 @@ using BuiltinRules = std::map<std::string, BuiltinRule>;
 void add_number_builtins(BuiltinRules& rules);
 void add_region_builtins(BuiltinRules& rules);
 void add_fourier_builtins(BuiltinRules& rules);
+void add_state_builtins(BuiltinRules& rules);
 void add_text_builtins(BuiltinRules& rules);
 
 }  // namespace tessel::check

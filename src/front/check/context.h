@@ -303,6 +303,8 @@ inline bool is_used(const auto& instances, const void* declaration) {
   return first != instances.end() && first->first.first == declaration;
 }
 
+struct KeptState;
+
 struct Context {
   tree::Program program;
   IdVector<VariableId, VariableFacts> variables;
@@ -314,6 +316,7 @@ struct Context {
   std::map<int, int> equal_numbers;  // For a dimension of a call's result, that of its formula.
   std::vector<DimensionFacts> dimensions{1};  // By DimensionName.
   std::multimap<InstanceKey, Instantiation> functions, reductions;
+  std::map<std::string, std::shared_ptr<const KeptState>> kept_states;  // By their types' names.
   std::set<InstanceKey> known_impure;
   std::map<InstanceKey, syntax::Function> specialised;
   std::map<const syntax::Function*, std::vector<SplitName>> split_names;  // Of those.

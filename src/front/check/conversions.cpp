@@ -6,6 +6,7 @@
 #include "base/types/scalars.h"
 #include "base/types/values.h"
 #include "front/check/facts.h"
+#include "front/check/kept_states.h"
 #include "front/check/per_element.h"
 
 namespace tessel::check {
@@ -42,8 +43,8 @@ Type common_number(const Expr& left, const Expr& right) {
 
 bool same_shape(const Type& a, const Type& b) {
   auto agree = [](const auto& x, const auto& y) { return x.empty() || y.empty() || x == y; };
-  return a.is_composite() && a.kind == b.kind && a.length == b.length &&
-         a.fields.size() == b.fields.size() && agree(a.name, b.name) &&
+  return a.is_composite() && !is_state(a) && !is_state(b) && a.kind == b.kind &&
+         a.length == b.length && a.fields.size() == b.fields.size() && agree(a.name, b.name) &&
          agree(a.field_names, b.field_names);
 }
 
@@ -255,6 +256,7 @@ Expr tabulate(Context& context, std::int64_t length,
 }
 
 Expr map_parts(Context& context, std::vector<Expr> operands, const PartOperation& operation) {
+  for (const Expr& operand : operands) refuse_state(operand, "be used as its fields could");
   Type shape;
   for (const Expr& operand : operands)
     if (operand.type.is_composite() && shape.field_names.empty()) shape = operand.type;

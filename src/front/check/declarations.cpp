@@ -9,6 +9,7 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/group_statements.h"
+#include "front/check/kept_states.h"
 #include "front/check/names.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
@@ -124,6 +125,8 @@ void declare_typed_arrays(Context& context, const syntax::Declare& written) {
       require_over(context, whole, own, fmt::format("the value of `{}`", arrays[0].first.text),
                    whole.span);
     for (const auto& [name, array] : arrays) fill_array(context, array, whole);
+  } else if (const std::optional<Expr> empty = empty_states(context, element, type.span)) {
+    for (const auto& [name, array] : arrays) fill_array(context, array, {*empty, {}, type.span});
   }
   for (const auto& [name, array] : arrays) name_array(context, name, array, written.kind);
 }
@@ -147,6 +150,8 @@ void declare_typed_values(Context& context, const syntax::Declare& written, Plac
   if (written.value)
     value = coerce(context, check_value(context, *written.value), type,
                    quote(context, written.pattern.span));
+  else
+    value = empty_states(context, type, written.type->span);
   for (const Syntax* pattern : written.patterns()) {
     if (value)
       bind_pattern(context, *pattern, *value, written.kind, placement);
@@ -267,6 +272,7 @@ Expr hold(Context& context, Expr value) {
 }
 
 std::vector<Expr> take_apart(Context& context, const Syntax& pattern, Expr value) {
+  refuse_state(value, "be taken apart");
   if (value.type.kind != Type::Kind::tuple || value.type.fields.size() != pattern.operands.size())
     throw Mistake("bad-pattern", pattern.span, "{} cannot be taken apart into {}",
                   a_value_of(value.type), counted(pattern.operands.size(), "name"))

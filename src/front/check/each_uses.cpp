@@ -6,6 +6,7 @@
 #include "front/check/each.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
+#include "front/check/kept_states.h"
 
 namespace tessel::check {
 namespace {
@@ -246,8 +247,20 @@ void require_own_row(Context& context, tree::Loop& loop, ArrayId id, int dimensi
   loop.body.insert(loop.body.begin(), check.begin(), check.end());
 }
 
+void refuse_shared_state(const Type& type, const Accesses& accesses) {
+  for (const Access& access : accesses)
+    if (holds_state(type) && access.stores && access.own_dimensions == 0)
+      throw Mistake("dependent-members", access.span,
+                    "the members of an `each` cannot share a state")
+          .help("give each its own element of an array of states, and join those after the loop");
+}
+
 void find_uses(Context& context, tree::Loop& loop) {
   const AccessFinder found(context, loop);
+  for (const auto& [id, accesses] : found.variables)
+    refuse_shared_state(context.program.variables[id].type, accesses);
+  for (const auto& [id, accesses] : found.arrays)
+    refuse_shared_state(context.program.arrays[id].element, accesses);
   const std::string index = context.program.variables[loop.counter->variable].name;
   for (const auto& [id, accesses] : found.variables)
     if (const MemberUse use = classify(accesses, context.program.variables[id].name, false, index);

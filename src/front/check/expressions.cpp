@@ -16,6 +16,7 @@
 #include "front/check/facts.h"
 #include "front/check/groups.h"
 #include "front/check/implicit_index.h"
+#include "front/check/kept_states.h"
 #include "front/check/names.h"
 #include "front/check/operators.h"
 #include "front/check/reduction_uses.h"
@@ -99,6 +100,7 @@ Entity check_field(Context& context, const Syntax& written) {
     return member_of(context, *group, written);
   Expr tuple = value_of(context, std::move(whole), written.operands[0].span);
   refuse_part_of_formula(context, written.operands[0], written.text, written.span);
+  refuse_state(tuple, "be taken apart");
   const auto& names = tuple.type.field_names;
   const std::size_t count = tuple.type.kind == Type::Kind::tuple ? tuple.type.fields.size() : 0;
   std::size_t field =
@@ -130,6 +132,7 @@ Expr subscript_value(Context& context, Expr value, Expr subscript) {
   if (value.type.kind != Type::Kind::tuple)
     throw Mistake("subscript-count", subscript.span, "{} takes no subscript",
                   a_value_of(value.type));
+  refuse_state(value, "be taken apart");
   const auto field = integer_literal(subscript);
   if (!field || std::uint64_t(*field) >= value.type.fields.size())
     throw Mistake("unknown-field", subscript.span,
@@ -354,6 +357,7 @@ Expr check_integer(Context& context, const Syntax& written) {
 std::vector<Expr> to_integers(Context& context, Expr value, std::string_view what) {
   if (value.type.kind != Type::Kind::tuple)
     return list(coerce(context, std::move(value), Type::integer(), what));
+  refuse_state(value, "be an index");
   std::vector<Expr> all;
   const Span span = value.span;
   for (Expr& field : spread(context, std::move(value)))
@@ -449,6 +453,9 @@ tree::Text check_text(Context& context, const Syntax& written, ArraysInText arra
     const Shape shape = group_in(whole) ? group_in(whole)->shape : Shape{};
     tree::Text fields;
     for (ArrayExpr& field : split(context, std::move(whole), shape)) {
+      if (std::holds_alternative<Expr>(field.entity) ||
+          std::holds_alternative<ArrayView>(field.entity))
+        refuse_state({.type = element_type(context, field), .span = field.span}, "be shown");
       Expr value = value_to_show(context, std::move(field), arrays);
       if (arrays != ArraysInText::by_element)
         require_uniform(context, value, "what is put into text");

@@ -6,6 +6,7 @@
 #include "front/check/facts.h"
 #include "front/check/groups.h"
 #include "front/check/inlining.h"
+#include "front/check/kept_states.h"
 #include "front/check/places.h"
 #include "front/check/shared_tuples.h"
 #include "front/check/statements.h"
@@ -47,8 +48,11 @@ FieldStore check_field_store(Context& context, const syntax::Assign& statement) 
   std::optional<Pushed<Domain>> domain;
   if (context.domains.empty()) domain.emplace(context.domains);
   Operand target{&statement.target, check_place(context, statement.target), true};
-  if (domain && !(*domain)->region) domain.reset();
+  // But one state takes all the elements of an array.
+  const bool may_take_array = statement.op && is_state(target.value.type);
+  if (domain && !(*domain)->region && !may_take_array) domain.reset();
   Operand value{&statement.value, check_value(context, statement.value)};
+  if (domain && !(*domain)->region) domain.reset();
   if (const FormulaType* type = context.names.typing;
       type && type->shape && !field_of(context, statement.target))
     refuse_target_without_fields(statement);

@@ -7,6 +7,7 @@
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/field_indices.h"
+#include "front/check/kept_states.h"
 #include "front/check/names.h"
 #include "front/check/places.h"
 #include "front/check/regions.h"
@@ -21,9 +22,12 @@ using Kind = syntax::Declare::Kind;
 Entity new_field(Context& context, const syntax::Name& name, const FieldType& type,
                  const ArrayExpr* value, Kind kind) {
   const std::string what = fmt::format("the value of `{}`", name.text);
+  const std::optional<Expr> empty =
+      value ? std::nullopt : empty_states(context, type.type, name.span);
   if (type.region) {
     const ArrayId array =
         declare_array(context, name, type.type, *type.region, type.border, type.storage);
+    if (empty) fill_array(context, array, {*empty, {}, name.span});
     if (!value) return ArrayView{array};
     require_over(context, *value, Region(context.arrays[array].region), what, value->span);
     fill_array(context, array, *value);
@@ -31,7 +35,7 @@ Entity new_field(Context& context, const syntax::Name& name, const FieldType& ty
   }
   if (!value) {
     const VariableId variable = new_variable(context, name, type.type, Origin::variable);
-    emit(context, tree::Declare{variable}, name.span);
+    emit(context, tree::Declare{variable, empty}, name.span);
     return read_variable(context, variable);
   }
   const Expr first =

@@ -42,6 +42,7 @@ std::optional<WrittenFields> written_fields(Context& context, const syntax::Type
   const auto depth = deeper(context, type.span);
   if (type.kind == Kind::name) {
     const Symbol* symbol = find_symbol(context, name_of(type), NameKind::type);
+    if (type.extent || !type.parts.empty()) return std::nullopt;
     if (!symbol || !std::holds_alternative<RecordName>(symbol->entity)) return std::nullopt;
     const auto* record =
         std::get_if<RecordName>(&look_up(context, name_of(type), NameKind::type).entity);

@@ -7,6 +7,7 @@
 #include "base/types/values.h"
 #include "front/check/conversions.h"
 #include "front/check/facts.h"
+#include "front/check/kept_states.h"
 
 namespace tessel::check {
 namespace {
@@ -206,7 +207,15 @@ Expr tuples_equal(Context& context, Expr left, Expr right, Span span) {
 }
 
 Expr on_composites(Context& context, Operator op, Expr left, Expr right, Span span) {
-  const bool alike = common_type(left, right).has_value();
+  if (op == Operator::add && is_state(left.type))
+    return take_into(context, std::move(left), std::move(right), span);
+  // Each of several states may take its own element.
+  const bool feeds_states =
+      op == Operator::add && holds_state(left.type) && !is_state(right.type) &&
+      left.type.kind == right.type.kind && left.type.length == right.type.length &&
+      left.type.fields.size() == right.type.fields.size() && right.type.field_names.empty();
+  const bool alike = feeds_states || common_type(left, right).has_value();
+  for (const Expr* operand : {&left, &right}) refuse_state(*operand, "be an operand of this");
   if (alike && left.type.kind == Type::Kind::tuple && is_equality(op)) {
     Expr equal = tuples_equal(context, std::move(left), std::move(right), span);
     return op == Operator::equal ? std::move(equal) : negation(std::move(equal));

@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "front/check/captures.h"
+#include "front/check/conversions.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
 #include "front/check/functions.h"
 #include "front/check/inout.h"
+#include "front/check/kept_states.h"
 #include "front/check/names.h"
 #include "front/check/per_element.h"
 #include "front/check/types.h"
@@ -14,8 +16,6 @@
 
 namespace tessel::check {
 namespace {
-
-using Step = syntax::Reduction::Step;
 
 void require_complete(const syntax::Reduction& written) {
   const char* missing = !written.state        ? "state"
@@ -46,6 +46,7 @@ class Steps {
     declare_state();
     if (written_.identity)
       checked_.identity = check_step(*written_.identity, Result{}, checked_.state);
+    start_inner_states();
     check_accumulation();
     checked_.right =
         new_variable(context_, *written_.combine->argument, state_type(), Origin::argument);
@@ -119,8 +120,8 @@ class Steps {
                                              Symbol{state, written_.state->span});
   }
 
-  tree::Block check_step(const Step& step, std::optional<Result> result, VariableId first_own,
-                         std::optional<VariableId> argument = std::nullopt) {
+  tree::Block check_step(const syntax::Reduction::Step& step, std::optional<Result> result,
+                         VariableId first_own, std::optional<VariableId> argument = std::nullopt) {
     // A copy of the scope, so that the step's argument cannot hide a field or a parameter.
     Pushed scope(context_.names.scopes, context_.names.scopes.back());
     Temporarily routine(context_.routine, {Routine::Kind::step, step.name.text, std::move(result)});
@@ -136,6 +137,15 @@ class Steps {
     if (context_.routine.result->type) checked_.result = *context_.routine.result->type;
     substitute_pinned(context_, block, checked_.parameters);
     return block;
+  }
+
+  /// A field may be the state of another reduction.
+  void start_inner_states() {
+    const Span span = written_.state->span;
+    if (std::optional<Expr> empty = empty_states(context_, state_type(), span))
+      checked_.identity.insert(
+          checked_.identity.begin(),
+          {tree::Assign{read_variable(context_, checked_.state), std::move(*empty)}, span});
   }
 
   void check_accumulation() {
@@ -180,6 +190,15 @@ class Steps {
   tree::Reduction checked_;
 };
 
+/// Reads of them, or the values of those that are pinned.
+std::vector<Expr> own_parameters(Context& context, const tree::Reduction& steps) {
+  std::vector<Expr> values = read_variables(context, steps.parameters);
+  for (Expr& value : values)
+    if (const auto pinned = context.variables[VariableId(value.id)].pinned)
+      value = convert(context, integer(*pinned), value.type);
+  return values;
+}
+
 bool try_instance(Context& context, ReductionName reduction, std::int64_t trial) {
   const std::size_t failures = context.failures;
   const Span span = reduction.syntax->name.span;
@@ -213,7 +232,7 @@ tree::Reduction check_steps(Context& context, ReductionName reduction, const Cal
 tree::ReductionId instantiate(Context& context, ReductionName reduction, const CallBinding& binding,
                               Span use, Gives gives) {
   const syntax::Reduction& written = *reduction.syntax;
-  const InstanceKey key{&written, binding.key + (gives == Gives::state ? "state" : "")};
+  const InstanceKey key{&written, binding.key + std::to_string(int(gives))};
   std::vector<Expr> parameters =
       values_of({.arguments = {binding.arguments.begin(),
                                binding.arguments.begin() + written.parameters.size()},
@@ -222,8 +241,19 @@ tree::ReductionId instantiate(Context& context, ReductionName reduction, const C
     return tree::ReductionId(known->id);
 
   tree::Reduction checked = check_steps(context, reduction, binding, use);
-  if (gives == Gives::state) {
+  if (gives != Gives::result) {
     const Expr state = read_variable(context, checked.state);
+    checked.origin = instantiate(context, reduction, binding, use);
+    if (gives == Gives::state_of_states) {
+      checked.takes_states = true;
+      checked.inputs = {new_variable(context, {"", use}, state.type, Origin::argument)};
+      Expr both =
+          call_step(context, reduction, binding, Step::combine, own_parameters(context, checked),
+                    list(state, read_variable(context, checked.inputs[0])), use);
+      checked.accumulate = {{tree::Assign{state, std::move(both)}, use}};
+    }
+    if (gives != Gives::state && (std::exchange(checked.sees_index, false) || checked.takes_states))
+      checked.accumulate_run.reset();
     checked.result = state.type;
     checked.finalize = {{tree::Return{state}, use}};
   }
@@ -232,29 +262,40 @@ tree::ReductionId instantiate(Context& context, ReductionName reduction, const C
   return tree::ReductionId(context.reductions.emplace(key, std::move(instance))->second.id);
 }
 
+Expr call_step(Context& context, ReductionName reduction, const CallBinding& binding, Step step,
+               const std::vector<Expr>& parameters, std::vector<Expr> arguments, Span use) {
+  // A function needs variables of its own.
+  tree::Reduction steps = check_steps(context, reduction, binding, use);
+  Closure closure{context};
+  for (std::size_t i = 0; i < parameters.size(); ++i)
+    closure.pass(steps.parameters[i], parameters[i]);
+  for (std::size_t i = 0; i < arguments.size(); ++i)
+    closure.pass(i == 0                  ? steps.state
+                 : step == Step::combine ? steps.right
+                                         : steps.inputs[i - 1],
+                 std::move(arguments[i]));
+  if (step == Step::finalize)
+    return closure.call(steps.name, steps.result, std::move(steps.finalize), use);
+  tree::Function function{.span = use,
+                          .body = std::move(step == Step::identity     ? steps.identity
+                                            : step == Step::accumulate ? steps.accumulate
+                                                                       : steps.combine)};
+  if (step == Step::identity)
+    function.body.insert(function.body.begin(), {tree::Declare{steps.state}, use});
+  const Expr state = read_variable(context, steps.state);
+  return_inouts(function, {state});
+  return closure.call(steps.name, state.type, std::move(function.body), use);
+}
+
 Expr combine_states(Context& context, ReductionName reduction, const CallBinding& binding,
                     std::vector<Expr> states, Span use) {
   const std::vector<Expr> parameters = states[0].reduce[0].parameters;
-  // Each step becomes a function, so it needs variables of its own.
-  const auto begin_step = [&](Closure& closure, Expr state) {
-    tree::Reduction steps = check_steps(context, reduction, binding, use);
-    for (std::size_t i = 0; i < parameters.size(); ++i)
-      closure.pass(steps.parameters[i], parameters[i]);
-    closure.pass(steps.state, std::move(state));
-    return steps;
-  };
   Expr total = std::move(states[0]);
-  for (const Expr& right : std::span(states).subspan(1)) {
-    Closure closure{context};
-    tree::Reduction steps = begin_step(closure, std::move(total));
-    closure.pass(steps.right, right);
-    tree::Function combine{.span = use, .body = std::move(steps.combine)};
-    return_inouts(combine, {read_variable(context, steps.state)});
-    total = closure.call(steps.name, right.type, std::move(combine.body), use);
-  }
-  Closure closure{context};
-  tree::Reduction steps = begin_step(closure, std::move(total));
-  return closure.call(steps.name, steps.result, std::move(steps.finalize), use);
+  for (const Expr& right : std::span(states).subspan(1))
+    total = call_step(context, reduction, binding, Step::combine, parameters,
+                      list(std::move(total), right), use);
+  return call_step(context, reduction, binding, Step::finalize, parameters, list(std::move(total)),
+                   use);
 }
 
 void check_unused(Context& context, ReductionName reduction) {

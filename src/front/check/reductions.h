@@ -5,10 +5,21 @@
 
 namespace tessel::check {
 
-/// One that gives its `state` leaves out `finalize`.
-enum class Gives { result, state };
+/// One that gives a state leaves out `finalize`.
+enum class Gives {
+  result,
+  state,
+  kept_state,       // Its `index` is an input like any other.
+  state_of_states,  // Its only input is a state.
+};
 tree::ReductionId instantiate(Context& context, ReductionName reduction, const CallBinding& binding,
                               Span use, Gives gives = Gives::result);
+
+/// A call of a new pure function that does one step, and gives the state or the result. Apart from
+/// `identity` it takes a state, and then the inputs or the right state.
+enum class Step { identity, accumulate, combine, finalize };
+Expr call_step(Context& context, ReductionName reduction, const CallBinding& binding, Step step,
+               const std::vector<Expr>& parameters, std::vector<Expr> arguments, Span use);
 
 /// The result for the elements of all the `states`, which are folds that give theirs, in order.
 Expr combine_states(Context& context, ReductionName reduction, const CallBinding& binding,

@@ -7,6 +7,7 @@
 #include "front/check/domains.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
+#include "front/check/kept_states.h"
 #include "front/check/operators.h"
 #include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
@@ -85,6 +86,7 @@ void scatter(Context& context, const Domain& domain, Expr target, Expr value,
              const Update& update) {
   const auto& [op, what, span] = update;
   const bool adds = op == Operator::add || op == Operator::subtract;
+  if (op != Operator::add) refuse_state(target, "be an operand of this");
   if (op == Operator::remainder)
     throw Mistake("colliding-update", span,
                   "several indices may update one element, and these updates cannot be combined")
@@ -92,6 +94,12 @@ void scatter(Context& context, const Domain& domain, Expr target, Expr value,
   const ArrayId array(target.id);
   Domain all;
   close_domain(context, all, context.arrays[array].region, span);
+  if (op == Operator::add && holds_state(target.type)) {
+    Expr taken = state_of_all(context, target.type, domain, std::move(value), span);
+    make_keyed(context, taken, target.operands, all);
+    const Expr element = element_at(context, array, all, span);
+    return store(context, all, element, take_into(context, element, std::move(taken), span), span);
+  }
   if (value.type.is_number() && target.type.is_composite())
     value = for_every_field(context, value, target.type, what);
   else if (value.type.is_number() || !target.type.is_number())

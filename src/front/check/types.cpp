@@ -2,6 +2,7 @@
 
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/kept_states.h"
 #include "front/check/names.h"
 #include "front/check/texts.h"
 
@@ -41,6 +42,7 @@ Type check_tuple(Context& context, const syntax::TypeExpr& written) {
 
 /// A record that this changes is no longer that record, but keeps its fields' names.
 Type with_kinds(Type type, const std::map<Type::Kind, Type::Kind>& changes) {
+  if (is_state(type)) return type;
   const std::vector<Type> before = type.fields;
   for (Type& field : type.fields) field = with_kinds(field, changes);
   if (type.fields != before) type.name.clear();
@@ -62,12 +64,19 @@ Type with_wide_integers(const Type& type) {
 Type check_type(Context& context, const syntax::TypeExpr& type) {
   const auto depth = deeper(context, type.span);
   if (type.kind == Kind::name) {
+    if (std::optional<Type> state = check_state_type(context, type)) return *state;
     const Entity& named = look_up(context, name_of(type), NameKind::type).entity;
     if (const auto* record = std::get_if<RecordName>(&named)) return check_record(context, *record);
     return std::get<Type>(named);
   }
   if (type.kind == Kind::tuple) return check_tuple(context, type);
-  if (type.kind == Kind::wide) return widened(check_type(context, type.parts[0]));
+  if (type.kind == Kind::wide) {
+    const Type narrow = check_type(context, type.parts[0]);
+    if (holds_state(narrow))
+      throw Mistake("bad-state", type.span,
+                    "states are not numbers; those of an array are joined by `one += states`");
+    return widened(narrow);
+  }
   if (type.kind != Kind::small)
     throw Mistake("not-a-value", type.span, "only the type of a value can go here")
         .note(

@@ -61,6 +61,19 @@ class Case {
     return;
   }
 
+  /// A family that has kept the laws may only have lacked the trials that broke them in others.
+  void repeat_breaches(Trials& trials) try {
+    constexpr int kRepeats = 6;
+    for (int repeat = 0; repeat < kRepeats; ++repeat)
+      for (const Evidence& model : families_)
+        for (int family = 0; family < kFamilies; ++family)
+          if (model.breach && !families_[family].breach)
+            families_[family].add(trials, model.breach->law,
+                                  trials.make_up(Family(family), model.breach->length + repeat));
+  } catch (const Unknown&) {
+    return;
+  }
+
   /// Most trials are like those that failed on made-up elements.
   void try_own(Metered& interpreter, const Reducer& reducer, const Stretches& stretches) try {
     // Elements that lie close together may hide a fault, until millions of them add it up.
@@ -154,6 +167,7 @@ Verdict judge(const tree::Program& program, const Settings& settings, Inputs inp
   const auto try_made_up = [&](tree::ReductionId id, std::int64_t work, int rounds) {
     Trials trials(interpreter, reducers[id.value]);
     interpreter.allow(work);
+    cases[id].repeat_breaches(trials);
     cases[id].try_made_up(trials, program.reductions[id], rounds);
   };
 
@@ -179,7 +193,9 @@ Verdict judge(const tree::Program& program, const Settings& settings, Inputs inp
   std::set<Span> refused, doubted;  // A generic reduction has an instance for each type.
   for (const tree::ReductionId id : suspects) {
     const tree::Reduction& steps = program.reductions[id];
-    const auto finding = [&] { return cases[id].finding(rehearsed.is_whole); };
+    const auto finding = [&] {
+      return cases[id].finding(rehearsed.is_whole && !steps.has_kept_states_combined);
+    };
     // Before a family is taken for the reduction's precondition, it gets more trials.
     if (finding() == Case::Finding::doubtful)
       try_made_up(id, kWorkToConvict / std::ssize(suspects), kRoundsToConvict);
@@ -227,6 +243,7 @@ std::string try_all_laws(const tree::Program& program, const Settings& settings)
   std::string lines, mistakes;
   for (const Reducer& reducer : prepare_reducers(program, settings, interpreter)) {
     const tree::Reduction& steps = reducer.steps;
+    if (steps.origin) continue;
     if (steps.approximate) {
       lines += fmt::format("`{}` is approximate, and was not tried\n", steps.name);
       continue;
@@ -234,7 +251,7 @@ std::string try_all_laws(const tree::Program& program, const Settings& settings)
     Report report;
     for (const Law law : laws_of(steps)) {
       // Whatever breaks another law may show in these too, where it is harder to see.
-      const bool is_extra = law == Law::empty_parts || law == Law::shuffling;
+      const bool is_extra = law >= Law::shuffling;
       if (!is_extra || report.mistakes.empty()) try_when_asked(interpreter, reducer, law, report);
     }
     mistakes += report.mistakes;
@@ -257,10 +274,13 @@ std::set<tree::ReductionId> reductions_to_try(const tree::Program& program) {
   std::set<tree::ReductionId> used;
   tree::for_each_body(program, [&](const tree::Block& body) {
     any_expr(body, [&](const tree::Expr& expr) {
-      for (const tree::Reduce& use : expr.reduce) used.insert(use.reduction);
+      for (const tree::Reduce& use : expr.reduce)
+        used.insert(program.reductions[use.reduction].origin.value_or(use.reduction));
       return false;
     });
   });
+  for (const tree::ReductionId id : program.reductions.ids())
+    if (program.reductions[id].has_kept_states_combined) used.insert(id);
   std::erase_if(used, [&](tree::ReductionId id) {
     const tree::Reduction& steps = program.reductions[id];
     return steps.approximate || program.sources[steps.span.file].library;

@@ -139,7 +139,8 @@ std::vector<Reducer> prepare_reducers(const tree::Program& program, const Settin
   Uses uses;
   tree::for_each_body(program, [&](const tree::Block& body) {
     any_expr(body, [&](const Expr& expr) {
-      for (const tree::Reduce& use : expr.reduce) uses.emplace(use.reduction, &use);
+      for (const tree::Reduce& use : expr.reduce)
+        uses.emplace(program.reductions[use.reduction].origin.value_or(use.reduction), &use);
       return false;
     });
   });

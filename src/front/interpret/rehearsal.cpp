@@ -155,7 +155,7 @@ class Rehearsal : public Metered {
   void show(const Reduce& use, const Reducer& reducer, const Stretches& stretches) {
     const Counted inside(in_expression_);
     const std::int64_t before = left();
-    audience_(*this, use.reduction, reducer, stretches);
+    audience_(*this, origin_of(use), reducer, stretches);
     allow(before);
   }
 
@@ -411,7 +411,11 @@ class Rehearsal : public Metered {
   // The uses of the wanted reductions.
 
   bool is_wanted(const Expr& expr) const {
-    return expr.op == Op::reduce && wanted_.contains(ReductionId(expr.reduce[0].reduction));
+    return expr.op == Op::reduce && wanted_.contains(origin_of(expr.reduce[0])) &&
+           !program_.reductions[expr.reduce[0].reduction].takes_states;
+  }
+  ReductionId origin_of(const Reduce& use) const {
+    return program_.reductions[use.reduction].origin.value_or(use.reduction);
   }
   bool holds_wanted(const Expr& expr) const {
     return find_expr(expr, [&](const Expr& part) { return is_wanted(part); });
@@ -496,7 +500,8 @@ class Rehearsal : public Metered {
     for (const VariableId id : frame().indices)
       if (pass_uses(use, id)) outer.push_back(from_bytes<std::int64_t>(variable(id).data()));
     if (!frame().reduced.try_emplace({&sampled_[&use], outer}).second) return;
-    const Reducer reducer = reducer_of(expr);
+    const Reducer reducer{program_.reductions[origin_of(use)], evaluate_all(use.parameters),
+                          expr.span};
     const Region region = to_region(evaluate(use.domain.region));
     const std::int64_t count = volume_of(region);
     const bool takes_all = count <= (outer.empty() ? kWholeSample : kStretches * kStretch);

@@ -13,6 +13,8 @@
 namespace tessel::interpret {
 namespace {
 
+constexpr double kNoise = 1e-9;
+
 struct Wording {
   const char *code, *breach, *help;
 };
@@ -32,6 +34,8 @@ constexpr Wording kWordings[] = {
     {"law-commutative",
      "it is declared `commutative`, but its `accumulate` needs the elements in order",
      "declare it `noncommutative`, or break ties by `index` in `accumulate` too"},
+    {"law-accumulate", "a state that its `combine` has made goes wrong later",
+     "`combine` must set every field as if the elements had been accumulated in turn"},
     {"law-identity", "it goes wrong when parts are empty",
      "either side of `combine` may have no elements, and so may both; do not divide by their "
      "count"}};
@@ -86,7 +90,7 @@ std::vector<Law> laws_of(const tree::Reduction& steps) {
   std::vector<Law> laws = {Law::agreement, Law::identity, Law::associativity};
   if (steps.commutative) laws.insert(laws.end(), {Law::commutativity, Law::shuffling});
   if (steps.accumulate_run) laws.push_back(Law::run);
-  laws.push_back(Law::empty_parts);
+  laws.insert(laws.end(), {Law::grouping, Law::empty_parts});
   return laws;
 }
 
@@ -106,7 +110,10 @@ const Type& Trials::type_of(tree::VariableId id) const {
 }
 
 std::int64_t Trials::length_for(Law law, int round) {
-  const std::int64_t least = law == Law::identity ? 1 : law == Law::associativity ? 3 : 2;
+  const std::int64_t least = law == Law::identity        ? 1
+                             : law == Law::associativity ? 3
+                             : law == Law::grouping      ? 4
+                                                         : 2;
   // Long ones fill a state that keeps the best so many, and pass a threshold on a count.
   const bool is_long = law == Law::agreement && round % 4 == 3;
   return least + below(is_long ? (round % 16 == 7 ? 250 : 50) : 1 + std::min(2 * round, 10));
@@ -188,8 +195,14 @@ Trials::Claim Trials::claim(Law law, const Elements& all) {
     }
     case Law::run:
       return claim_of_run(all);
-    case Law::empty_parts:
-      return claim_of_empty_parts(all);
+    case Law::grouping:
+      return claim_of_parts(all, "abcd");
+    case Law::empty_parts: {
+      // A large state gets few trials, so the likeliest come first.
+      constexpr std::string_view kPatterns[] = {"c",   "a",  "d",  "b",  "ac",
+                                                "abd", "ad", "cd", "bd", "abc"};
+      return claim_of_parts(all, kPatterns[empty_trials_++ % std::size(kPatterns)]);
+    }
   }
   TESSEL_UNREACHABLE("unknown law");
 }
@@ -213,11 +226,7 @@ Trials::Claim Trials::claim_of_run(const Elements& all) {
 }
 
 /// Tiles' states are combined in a tree, and a scan goes on accumulating from the result.
-Trials::Claim Trials::claim_of_empty_parts(const Elements& all) {
-  // Which parts have elements. A large state gets few trials, so the likeliest come first.
-  static constexpr std::string_view kPatterns[] = {"c",  "a",  "d",  "b",   "ac",  "abd",
-                                                   "ad", "cd", "bd", "abc", "abcd"};
-  const std::string_view pattern = kPatterns[empty_trials_++ % std::size(kPatterns)];
+Trials::Claim Trials::claim_of_parts(const Elements& all, std::string_view pattern) {
   std::vector<Elements> p(4), filled = cut(all, pattern.size());
   for (std::size_t i = 0; i < pattern.size(); ++i) p[pattern[i] - 'a'] = std::move(filled[i]);
   const bool leftwards = pattern == "c" || (pattern != "a" && below(2));
@@ -275,7 +284,8 @@ std::vector<Leaf> Trials::differences(const Bytes& one, const Bytes& other) {
       continue;
     const double a = leaf.number_in(one), b = leaf.number_in(other), gap = distance(a, b);
     if (!leaf.is_float() || std::isinf(gap) ||
-        gap > std::max(floor_, tolerance_ * std::max(std::abs(a), std::abs(b))))
+        gap > std::max(std::min(floor_, kNoise * scales_[leaf.field]),
+                       tolerance_ * std::max(std::abs(a), std::abs(b))))
       found.push_back(leaf);
   }
   return found;
@@ -304,19 +314,31 @@ bool Trials::is_rounding(const Claim& claim, const Bytes& one, const Bytes& othe
   return unexplained.empty();
 }
 
-/// Results closer than this are equal, even if one is zero. It follows the elements' own scale.
+void Trials::find_scales() try {
+  scales_[0] = 0;
+  const Elements ordinary = make_up(Family::fractions, 5);
+  const Bytes result = result_of([&] { return fold(ordinary); });
+  for (const Leaf& leaf : leaves_)
+    if (leaf.is_float())
+      scales_[leaf.field] = std::fmax(scales_[leaf.field], std::abs(leaf.number_in(result)));
+} catch (const UserError&) {
+  return;
+}
+
+/// Results closer than this are equal, even if one is zero, unless they are always that small.
 double Trials::noise_floor(const Elements& elements) const {
   double largest = 0;
   for (std::size_t i = 0; i < value_count(); ++i)
     for (const Leaf& leaf : leaves_of(type_of(steps_.inputs[i])))
       for (const Element& element : elements)
         largest = std::fmax(largest, std::abs(leaf.number_in(element[i])));
-  return 1e-9 * std::min(1.0, largest * largest);
+  return kNoise * std::min(1.0, largest * largest);
 }
 
 Trials::Outcome Trials::attempt(Law law, const Elements& elements, Bytes& earlier) {
   using Kind = Outcome::Kind;
   interpreter_.spend(10 * std::ssize(elements));
+  if (is_tolerant_ && scales_.empty()) find_scales();
   const Claim claimed = claim(law, elements);
   floor_ = is_tolerant_ ? noise_floor(elements) : 0;
   rounds_at_random_ = false;

@@ -20,6 +20,7 @@ enum class Law {
   commutativity,  // Interleaved parts may be combined.
   run,            // `accumulate_run` gives what repeated accumulation does.
   shuffling,      // Elements may be accumulated in any order.
+  grouping,       // A combined state can be combined again, and can go on accumulating.
   empty_parts,    // All that holds when several parts are empty, as tiles and lanes often are.
 };
 std::vector<Law> laws_of(const tree::Reduction& steps);
@@ -61,7 +62,8 @@ class Trials {
   };
   Claim claim(Law law, const Elements& all);
   Claim claim_of_run(const Elements& all);
-  Claim claim_of_empty_parts(const Elements& all);
+  /// `pattern` names the parts that have elements.
+  Claim claim_of_parts(const Elements& all, std::string_view pattern);
   std::vector<Elements> cut(const Elements& all, std::size_t count);
 
   void begin_step();
@@ -72,6 +74,7 @@ class Trials {
 
   std::vector<Leaf> differences(const Bytes& one, const Bytes& other);
   bool is_rounding(const Claim& claim, const Bytes& one, const Bytes& other);
+  void find_scales();
   double noise_floor(const Elements& elements) const;
 
   Diagnostic describe(Law law, const Claim& claim) const;
@@ -87,7 +90,8 @@ class Trials {
   const std::size_t state_bytes_;
   const bool is_tolerant_;
   const double tolerance_;
-  double floor_ = 0;  // Of the trial at hand.
+  double floor_ = 0;                        // Of the trial at hand.
+  std::map<std::uint32_t, double> scales_;  // Of each field of the result, for ordinary elements.
   Sampler sampler_;
   bool rounds_at_random_ = false;
   std::size_t empty_trials_ = 0;

@@ -62,14 +62,6 @@ Expr parse_name(Cursor& in, std::string_view what) {
   return node(Kind::name, name.span, name.text);
 }
 
-Expr parse_argument(Cursor& in) {
-  if (in.peek().kind != Token::Kind::name || in.peek(1).text != "=") return parse_masked(in);
-  const Name name = in.expect_name("a name");
-  in.next();
-  Expr value = parse_masked(in);
-  return node(Kind::named, in.since(name.span), name.text, std::move(value));
-}
-
 Expr parse_parentheses(Cursor& in) {
   const Span start = in.next().span;
   if (in.at(")")) in.unexpected("a value");
@@ -224,6 +216,14 @@ Expr parse_masked(Cursor& in) {
   Expr clause = parse_clause(in);
   const Span span = in.since(region.span);
   return node(Kind::bracket, span, "", std::move(region), std::move(clause));
+}
+
+Expr parse_argument(Cursor& in) {
+  if (in.peek().kind != Token::Kind::name || in.peek(1).text != "=") return parse_masked(in);
+  const Name name = in.expect_name("a name");
+  in.next();
+  Expr value = parse_masked(in);
+  return node(Kind::named, in.since(name.span), name.text, std::move(value));
 }
 
 Expr parse_bracket(Cursor& in) {

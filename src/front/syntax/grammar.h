@@ -18,6 +18,8 @@ Expr parse_expr(Cursor& in);
 Expr parse_masked(Cursor& in);
 /// An expression with no operator outside its brackets.
 Expr parse_operand(Cursor& in);
+/// An expression, perhaps after `name =`.
+Expr parse_argument(Cursor& in);
 Expr parse_bracket(Cursor& in);
 Expr parse_pattern(Cursor& in);
 

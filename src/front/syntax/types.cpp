@@ -43,6 +43,23 @@ TypeExpr parse_lengths(Cursor& in, TypeExpr type) {
   return type;
 }
 
+/// A reduction's name may have types and parameters after it: top_k<f32>(3)
+TypeExpr parse_named(Cursor& in) {
+  TypeExpr type{.name = in.expect_qualified_name("a type").text};
+  if (in.accept_on_line("<")) {
+    do type.parts.push_back(parse_type(in));
+    while (in.accept(","));
+    in.expect(">");
+  }
+  const Span start = in.peek().span;
+  if (in.accept_on_line("(")) {
+    std::vector<Expr> parameters;
+    in.list_until(")", [&] { parameters.push_back(parse_argument(in)); });
+    type.extent = make_expr(Expr::Kind::tuple, in.since(start), "", std::move(parameters));
+  }
+  return type;
+}
+
 Storage parse_storage(Cursor& in) {
   if (in.accept_on_line("sparse")) return Storage::sparse;
   return in.accept_on_line("dense") ? Storage::dense : Storage::automatic;
@@ -72,8 +89,7 @@ TypeExpr parse_type(Cursor& in) {
     TypeExpr narrow = parse_type(in);
     return {.kind = Kind::wide, .span = in.since(start), .parts = {std::move(narrow)}};
   }
-  TypeExpr type =
-      in.accept("(") ? parse_tuple(in) : TypeExpr{.name = in.expect_qualified_name("a type").text};
+  TypeExpr type = in.accept("(") ? parse_tuple(in) : parse_named(in);
   type.span = in.since(start);
   return parse_lengths(in, std::move(type));
 }

@@ -233,7 +233,11 @@ struct Reduction {
     Block body;
   };
   std::optional<Run> accumulate_run;
-  bool can_be_switched_off = false;  // By a parameter that lowering has added.
+  /// If this instance gives its state and not its result: the one whose laws it relies on.
+  std::optional<ReductionId> origin;
+  bool takes_states = false;              // Of its origin, in place of that one's inputs.
+  bool has_kept_states_combined = false;  // By functions that were made of its `combine`.
+  bool can_be_switched_off = false;       // By a parameter that lowering has added.
 };
 
 /// A C function. It gets a bool or a real number by value, and a pointer to anything else: to a

@@ -293,6 +293,53 @@ TEST(LawsBeforeJob, TinyElementsHideNoFault) {
   EXPECT_THAT(fate(kSlowest + "\nprint slowest[i in 0..99](1e-20 * sin(i + 1))"), kRefusedOnOwn);
 }
 
+TEST(LawsBeforeJob, TinyResultsHideNoFault) {
+  EXPECT_THAT(fate(R"(
+    reduction moment(x: f64) commutative {
+      state { total: f64 }
+      accumulate { total += 1e-30 * x }
+      combine(right) { total = max(total, right.total) }
+    })" + kUnknownInput +
+                   "print moment(a)"),
+              kRefusedOnMadeUp);
+}
+
+/// Its state depends on the grouping, although its result does not.
+const std::string kShiftedMean = R"(
+  reduction centre(x: f64) commutative {
+    state { n, origin, total: f64 }
+    accumulate { if n == 0 { origin = x }; n += 1; total += x - origin }
+    combine(right) { total += right.total + right.n * (right.origin - origin); n += right.n }
+    finalize { return origin + total / n }
+  }
+  var a: [0..9] f64
+  var b: [0..5] f64
+  [i in 0..9] a = i * i
+)";
+
+TEST(LawsBeforeJob, ResultsAreComparedWhereStatesAreKeptOrJoined) {
+  std::string faulty = kShiftedMean;
+  faulty.replace(faulty.find("right.n * ("), 10, "");
+  for (const char* use :
+       {"let both = (a, b)\nprint centre(both)", "var c: centre\nc += a\nprint result(c)",
+        "var c, d: centre\nc += 1\nd += 2\nprint result(c + d)"}) {
+    EXPECT_EQ(fate(kShiftedMean + use), "runs") << use;
+    EXPECT_THAT(fate(faulty + use), HasSubstr("error[law-")) << use;
+  }
+}
+
+TEST(LawsBeforeJob, AFaultThatNeedsManyElementsIsNoPrecondition) {
+  EXPECT_THAT(fate(R"(
+    reduction first_hundred(x: f64) {
+      state { n: int; total: f64 }
+      accumulate { if n < 100 { n += 1; total += x } }
+      combine(right) { n += right.n; total += right.total }
+      finalize { return total }
+    })" + kUnknownInput +
+                   "print first_hundred(a)"),
+              kRefusedOnMadeUp);
+}
+
 TEST(LawsBeforeJob, StepsThatNeverEndOrFailAreNoReasonToRefuse) {
   EXPECT_EQ(fate(R"(
     reduction steps(x: f64) commutative {
