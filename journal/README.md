@@ -22,6 +22,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Subnormals](subnormals.md) | A program may declare that they are flushed to zero |
 | [Fourier transforms](fft.md) | An FFT of our own, with the same bits everywhere |
 | [Solvers](solvers.md) | LSMR, GMRES, L-BFGS and preconditioners, all in Tessel |
+| [A solver for the main job](a-solver-for-the-main-job.md) | `cgls` offers the example's one-pass recurrence to any program |
 | [Finding bad values](finding-bad-values.md) | `--trap-nan` and `print` for each element are reductions before the statement |
 | [What a record means](what-a-record-means.md) | Each rule for tuples and records has one place, and what could mean two things is refused |
 | [One field, or all](one-field-or-all.md) | One rule refuses what could be meant for either, and replaces the code that followed an index through calls |

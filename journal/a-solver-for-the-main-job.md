@@ -1,0 +1,22 @@
+# A solver for the main job
+
+**The problem.** `examples/tomography.tsl` owes part of its speed to two regroupings that no compiler may make, since they change bits: p.q is summed before q exists, and
+on a large grid the next p.q is a parabola in beta. Written as in a textbook, the job took 1.12 of MPI's time on `grid` and 1.13 on `skew`, against 0.73 and 0.76. A user who did not know the algebra could not get that speed.
+
+**The choice.** `cgls` in `stdlib/normal_equations.tsl`, written in Tessel, with the same legs and true residuals as `cg`. `bench/tomography_library.tsl` is the main job through it, and passes the yardstick's checker.
+Its two loops have the example's rounds and passes, and a test holds them to that. No change to the compiler was needed.
+
+| Question | Options | Why |
+|---|---|---|
+| What `watch` gets | The norm alone, as in the other solvers; or also `x` and the misfit | The convergence test is reductions of those two arrays. Through a closure they would be the caller's, which change only at the end |
+| Which form | Always two rounds; always one; by the sizes | The one-round form reads A once more. It is taken when `x` is over eight times `b`, which gives the example's choice in all four shapes (1,523, 378, 18 and 0.9). A function shows no count of nonzeros. The threshold was not tuned |
+| The penalty | A symmetric half stencil, as the example's `roughness`; or `regularise` alone | One function cannot disagree with itself. It costs three more loads a cell in one sum |
+| Staying out of the null space | The example's fixed `1e-24 * gamma`; or the best measured `x` | The best `x` is one more array, in memory and in some saves, but holds for any guess and type |
+
+**What went wrong first.**
+- The count came in the step's record. The histogram's `if done % 50 == 0` then seemed to wait for the round, so the update of `m` was no longer put off, and the histogram took a round of its own. The count is now a variable and an argument by itself.
+  A record is one variable to the passes, and users can meet the same cliff.
+- The record had the step's length in place of r.r before it. The checker wants that number to the bit.
+- With `tolerance = 0` on a matrix of rank 3, steps that followed rounding left 6e-9 in the null space, where the best residual cannot see it. A leg now ends at eight roundings of |A' W b|.
+
+**Not built.** A preconditioner; and one reading of A in `lsqr` and `lsmr` where they do not have it.
