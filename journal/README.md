@@ -139,6 +139,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [A moved project](a-moved-project.md) | Nothing stored is rewritten; each reader translates the paths |
 | [One history](one-history.md) | A change follows all that was shown or published, and one machine shares the keeper's rules |
 | [A job only moves forward](only-forward.md) | Refusals took the place of running from the start and of taking files back. One machine and many now give the same |
+| [Testing one machine against two](one-machine-against-two.md) | Both get the same random commands, and are made to save at the same iterations |
 | [Where the promises end](where-the-promises-end.md) | Each place where the manual of 0.2.0 promised less than the brief: its fix, or why it stays |
 
 ## Files
