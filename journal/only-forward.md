@@ -7,7 +7,7 @@ That was one symptom. About 110 of the last round's 560 bugs were about reruns a
 - **Taking files back.** A failed job published what no save covered, and a job on one machine published everything at once. So a retry had to undo that (`saved_outputs`, `attic`, `Leftover`, `Version`).
 
 **Decision.** Both are deleted, and [the manual](../docs/operating.md#what-the-command-may-change) has five rules instead. The commit took 2,395 lines out of `src/` and put 885 in. The publisher went from 1,061 lines to 861, and has its first three checks.
-`life::take_up` no longer knows how many machines there are. No speed was measured.
+`life::take_up` no longer knows how many machines there are. Writing 2,000 small files or 40 large ones under `--job` took as long as with 0.3.0, as far as a crowded disk could tell: 24 to 43 s against 16 to 48, and 3 to 5 s against 4 to 6.
 
 ## The choices
 
@@ -77,13 +77,13 @@ A restored directory takes its changes back from the checkpoint. That took one f
 
 Its referee lost the excuses for runs from the start, so "saved work was thrown away" now has no exception. It gained two rules: no write is published before a save covers it, and a job that could go on is not refused.
 It lost "a retry took back what it has not made again", since no file is taken back. Three rules are looser, as the manual is: a story may end with named missing results, if a write from before the last save is gone; after a change, a removed file need only be named; and a file of an earlier end need be named only once.
-Five planted bugs went with their code, and four are new. A model that had not written the change read these, and asked for two of them to be tightened, which they were.
+Five planted bugs went with their code, and four are new. A model that had not written the change read these, and had three objections. Two were met, by a tighter excuse after a restore and one of those planted bugs. Naming a file only once stays, since the product does that.
 
-Fresh seeds first broke one rule about once in 10,000: the referee took a closing line that a repeated end had shown again for one that must stand. It now knows where a finish's lines begin.
+Fresh seeds first broke one rule about once in 10,000: the referee took a closing line that a repeated end had shown again for one that must stand. It now knows where a finish's lines begin. After that, 400,000 seeds (100,000 each from 80,000,000, 80,250,000, 80,500,000 and 80,750,000) broke none.
 
 ## Reproducers that the rule breaks
 
-Of the earlier rounds' reproducers, the 199 that mention a job, a rerun or a tunable were run. Three no longer hold as written, and none shows a wrong value.
+Of the earlier rounds' reproducers, the 199 that mention a job, a rerun or a tunable were run. Three no longer hold as written, and none shows a wrong value. Four of the seven that need the NFS guest gave no verdict, as it did not finish on the crowded host. Two of those were tried with 0.3.0, and did not finish either.
 
 | Reproducer | Why | Its replacement |
 |---|---|---|
