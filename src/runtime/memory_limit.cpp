@@ -65,4 +65,9 @@ bool has_memory_to_spare(std::int64_t bytes, int workers) {
   return bytes == 0 || 2 * bytes * workers <= available_memory();
 }
 
+bool has_memory_beside(std::int64_t workers_bytes, std::int64_t bytes) {
+  return !has_low_thresholds() &&
+         2 * bytes <= std::min(memory_limit() - workers_bytes, available_memory());
+}
+
 }  // namespace tessel::runtime

@@ -19,4 +19,8 @@ std::int64_t peak_memory_bytes();
 /// if they then stay within half of each limit, which leaves room for arrays that are made later.
 bool has_memory_to_spare(std::int64_t bytes, int workers);
 
+/// Whether a node can take `bytes` for a while, and leave as much again for workers that have held
+/// `workers_bytes`.
+bool has_memory_beside(std::int64_t workers_bytes, std::int64_t bytes);
+
 }  // namespace tessel::runtime

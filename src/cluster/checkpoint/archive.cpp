@@ -41,7 +41,7 @@ void write_compactly(CopyReader& from, Manifest manifest, const FileDescriptor& 
                      const std::function<void()>& after_each_part) {
   std::vector<std::byte> buffer(kMaxPartBytes);
   std::uint64_t end = Superblock::kEnd;
-  // The job waits while the archive is written, and it is written whole each time.
+  // The archive is written whole each time, and a stop waits for it.
   std::erase_if(manifest.parts, std::mem_fn(&Part::is_optional));
   for (Part& part : manifest.parts) {
     if (!from.read_part(part, buffer)) {
@@ -97,11 +97,10 @@ CheckpointId Archive::latest() const {
   return latest;
 }
 
-void Archive::add(const CheckpointId& checkpoint, const std::filesystem::path& file,
+void Archive::add(const CheckpointId& checkpoint, CopyReader& copy,
                   const std::function<void()>& after_each_part, const CheckpointId& proven) const {
-  std::unique_ptr<CopyReader> reader = read_copy(file);
-  std::optional<Manifest> manifest = reader->manifest(checkpoint);
-  if (!manifest) throw WorldError(file.string() + " is damaged");
+  std::optional<Manifest> manifest = copy.manifest(checkpoint);
+  if (!manifest) throw WorldError("this machine's copy of the checkpoint is damaged");
   make_folder(directory_);
   if (manifest->tiles.begin == 0) {
     CheckpointId kept = latest();
@@ -111,13 +110,14 @@ void Archive::add(const CheckpointId& checkpoint, const std::filesystem::path& f
   }
 
   const OwnFolder folder = make_folder(directory_of(checkpoint));
-  const std::string name = file.filename(), draft = name + "." + unique_suffix();
+  const std::string name = CopyName{checkpoint.epoch, manifest->tiles}.file_name();
+  const std::string draft = name + "." + unique_suffix();
   if (folder.has(kNoRoom) && has_room_for_all(folder, *manifest, tiles_)) folder.remove(kNoRoom);
   try {
     errno = 0;
     const FileDescriptor to = open_to_write(folder.path(draft));
     if (folder.has(kNoRoom)) throw WorldError(kNoRoom);
-    write_compactly(*reader, *manifest, to, after_each_part);
+    write_compactly(copy, *manifest, to, after_each_part);
     folder.rename(draft, name);
   } catch (const WorldError&) {
     const bool lacks_room = errno == ENOSPC || errno == EDQUOT || folder.has(kNoRoom);

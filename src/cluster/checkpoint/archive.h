@@ -22,10 +22,10 @@ class Archive {
   /// The furthest of those, or iteration 0.
   CheckpointId latest() const;
 
-  /// Adds the tiles of `checkpoint` that are in the copy at `file`, checking each part. Whoever
+  /// Adds the tiles of `checkpoint` that are in `copy`, checking each part. Whoever
   /// adds tile 0 first removes all checkpoints but the latest and `proven`. Throws a WorldError.
   /// If they do not fit, the other machines' tiles of `checkpoint` are removed too.
-  void add(const CheckpointId& checkpoint, const std::filesystem::path& file,
+  void add(const CheckpointId& checkpoint, CopyReader& copy,
            const std::function<void()>& after_each_part, const CheckpointId& proven = {}) const;
 
  private:

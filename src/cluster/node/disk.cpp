@@ -4,8 +4,27 @@
 
 #include "base/errors.h"
 #include "base/own_folder.h"
+#include "cluster/checkpoint/frozen_copy.h"
+#include "runtime/memory_limit.h"
 
 namespace tessel::node {
+namespace {
+
+/// Null if memory is short, or the copy is damaged.
+std::unique_ptr<checkpoint::CopyReader> set_aside(checkpoint::CopyReader& copy,
+                                                  const checkpoint::CheckpointId& checkpoint,
+                                                  std::int64_t workers_bytes) try {
+  std::int64_t bytes = 0;
+  const checkpoint::Manifest manifest = copy.manifest(checkpoint).value_or(checkpoint::Manifest());
+  for (const checkpoint::Part& part : manifest.parts)
+    bytes += part.is_optional() ? 0 : std::int64_t(part.bytes);
+  if (!runtime::has_memory_beside(workers_bytes, bytes)) return nullptr;
+  return checkpoint::freeze(copy, checkpoint, checkpoint::OptionalParts::dropped);
+} catch (const std::bad_alloc&) {
+  return nullptr;
+}
+
+}  // namespace
 
 /// The job may wait long for other machines before it uses them, and they are old already.
 void Disk::open_earlier_copies() try {
@@ -71,20 +90,29 @@ void Disk::mend_before_leaving() {
 }
 
 void Disk::archive(const protocol::JobTerms& job, const checkpoint::CheckpointId& checkpoint,
-                   checkpoint::TileRun tiles, const checkpoint::CheckpointId& kept,
-                   std::function<void()> on_progress, OnWritten then) {
+                   checkpoint::TileRun tiles, const checkpoint::CheckpointId& kept, Watch watch,
+                   OnWritten then) {
+  if (!watch.on_set_aside) *std::exchange(gives_way_, std::make_shared<std::atomic<bool>>()) = true;
+  const auto gives_way = watch.on_set_aside ? gives_way_ : nullptr;
   const auto file = store_.directory() / checkpoint::CopyName{checkpoint.epoch, tiles}.file_name();
   archivers_.run([=, path = job.archive, all_tiles = job.tiles](const net::Errands::Post& post) {
     Written written;
     try {
+      std::unique_ptr<checkpoint::CopyReader> copy = checkpoint::read_copy(file);
+      if (auto frozen = gives_way ? set_aside(*copy, checkpoint, watch.workers_bytes) : nullptr) {
+        copy = std::move(frozen);
+        post(watch.on_set_aside);
+      }
       // Only the submitter makes it, and its name is this job's alone.
       if (!OwnFolder::find(path)) {
         throw WorldError("some machine does not see " + path +
                          "; give --archive a directory that all of them share with the submitter");
       }
-      checkpoint::Archive(path, all_tiles)
-          .add(
-              checkpoint, file, [&] { post(on_progress); }, kept);
+      const auto after_each_part = [&] {
+        if (gives_way && *gives_way) throw WorldError("a later checkpoint has taken its turn");
+        post(watch.on_progress);
+      };
+      checkpoint::Archive(path, all_tiles).add(checkpoint, *copy, after_each_part, kept);
     } catch (const std::exception& error) {
       written.error = error.what();
     }

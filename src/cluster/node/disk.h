@@ -22,8 +22,8 @@ class Disk final : public protocol::Disk {
   void write_hard_state(const checkpoint::HardState& hard_state, OnWritten then) override;
   void write_commit(const checkpoint::CheckpointId& checkpoint, OnWritten then) override;
   void archive(const protocol::JobTerms& job, const checkpoint::CheckpointId& checkpoint,
-               checkpoint::TileRun tiles, const checkpoint::CheckpointId& kept,
-               std::function<void()> on_progress, OnWritten then) override;
+               checkpoint::TileRun tiles, const checkpoint::CheckpointId& kept, Watch watch,
+               OnWritten then) override;
   void prune(checkpoint::Epoch first, checkpoint::Epoch end) override;
   /// Opens the copies that earlier nodes have left, so that they too can be mended.
   void open_earlier_copies();
@@ -42,6 +42,8 @@ class Disk final : public protocol::Disk {
   net::BackgroundThread writer_;
   net::BackgroundThread sweeper_;  // Removing a large file is slow, and no save should wait for it.
   net::Errands archivers_;
+  /// Tells those that work beside the workers to leave the archive to one that is awaited.
+  std::shared_ptr<std::atomic<bool>> gives_way_ = std::make_shared<std::atomic<bool>>();
 };
 
 }  // namespace tessel::node

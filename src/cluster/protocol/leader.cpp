@@ -55,11 +55,17 @@ void Leader::hear(const Peer& child, Report report) {
       return go_on_if_chosen();
     case Milestone::held:
       return retime(*all);
+    case Milestone::archived:
+      if (!archival_ || archival_->point != all->point) return;  // A stop has overtaken it.
+      archival_->error = std::move(all->archive_error);
+      note_archived();
+      return go_on_if_chosen();
   }
 }
 
 void Leader::go_on_if_chosen() {
   if (!acceptance_ || !replicator_.is_chosen(proposed_)) return;
+  if (is_archiving_last_save() && !archival_->error) return;
   const Report report = *std::exchange(acceptance_, std::nullopt);
   if (report.stage != Milestone::accepted) return release(report);
   // Once begun, the epoch needs only its own machines.
@@ -116,9 +122,13 @@ void Leader::commit(job::Point point) {
   // If failures come faster than the archive is written, each epoch must still get further.
   const bool is_due =
       archiving_.age >= job_.archive_period_s * ticks::second && point > origin().point();
-  is_archiving_ = !job_.archive.empty() && (last_commit_ || is_due);
+  Commit commit{.point = point, .kept = archiving_.proven};
+  if (!job_.archive.empty() && (last_commit_ || (is_due && !archival_))) {
+    commit.archive = last_commit_ ? Commit::Archive::at_once : Commit::Archive::beside_the_workers;
+    archival_ = {point};
+  }
   committing_ = point;
-  order(Commit{point, is_archiving_, archiving_.proven});
+  order(commit);
   replicator_.commit(point);
   proposed_ = replicator_.record().version();
 }
@@ -135,7 +145,7 @@ void Leader::release(const Report& recorded) {
     clients_.tell({.kind = Event::Kind::saved, .iteration = saved_->iteration, .is_interim = true});
   clients_.note_released(*saved_);
   if (is_due || saved_->iteration > gate_.saved) since_announcement_ = 0;
-  if (is_archiving_) note_archived(recorded.archive_error);
+  note_archived();
   stopped_ = last_commit_;
   at_rest_ = wants_rest_ && !stopping_for_ && *saved_ >= gate_.limit;
   if (stopped_ || at_rest_) return;
@@ -149,15 +159,18 @@ void Leader::release(const Report& recorded) {
   if (running_) announce_computing();
 }
 
-void Leader::note_archived(const std::string& error) {
-  if (error.empty()) {
-    archiving_ = {.proven = CheckpointId::at(roster().epoch, *saved_)};
+/// Once the checkpoint is saved, and every holder has answered.
+void Leader::note_archived() {
+  if (!archival_ || !archival_->error || saved_ < archival_->point) return;
+  const auto [point, error] = *std::exchange(archival_, std::nullopt);
+  if (error->empty()) {
+    archiving_ = {.proven = CheckpointId::at(roster().epoch, point)};
     return;
   }
   archiving_.age =
       std::max<std::int64_t>(job_.archive_period_s * ticks::second - ticks::archive_retry, 0);
-  clients_.tell({Event::Kind::notice, saved_->iteration,
-                 "the checkpoint was not copied to the archive: " + error});
+  clients_.tell({Event::Kind::notice, point.iteration,
+                 "the checkpoint was not copied to the archive: " + *error});
 }
 
 void Leader::hasten() {
@@ -248,8 +261,9 @@ void Leader::tick(std::int64_t reached, bool disks_work) {
   ++*stopping_for_;
   last_save_stuck_for_ = reached_ < gate_.next_save || disks_work ? 0 : last_save_stuck_for_ + 1;
   // A commit that archives nothing and takes so long waits for a hung disk.
+  const bool archives = archival_ && committing_ == archival_->point;
   const bool is_stuck =
-      !job_.archive.empty() && !is_archiving_ && *stopping_for_ >= ticks::longest_last_save;
+      !job_.archive.empty() && !archives && *stopping_for_ >= ticks::longest_last_save;
   if ((committing_ && !is_stuck) || awaits_last_save()) return;
   stopped_ = true;
 }

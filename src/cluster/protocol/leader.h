@@ -76,7 +76,8 @@ class Leader {
   void announce(const Needs& needs);
   void commit(job::Point point);
   void release(const Report& recorded);
-  void note_archived(const std::string& error);
+  void note_archived();
+  bool is_archiving_last_save() const { return last_commit_ && archival_; }
   void retime(const Report& held);
   void urge_if_overdue();
   void time_iterations(std::int64_t reached);
@@ -106,7 +107,13 @@ class Leader {
   std::optional<int> stopping_for_;
   int last_save_stuck_for_ = 0, stop_patience_ = ticks::longest_last_save;
   std::optional<Needs> needs_;
-  bool last_commit_ = false, is_archiving_ = false;
+  bool last_commit_ = false;
+  /// The checkpoint that is being copied to the archive. Later ones may be saved meanwhile.
+  struct Archival {
+    job::Point point;
+    std::optional<std::string> error;  // Once every holder has answered. Empty if all is well.
+  };
+  std::optional<Archival> archival_;
   bool wants_rest_ = false, at_rest_ = false;
 };
 

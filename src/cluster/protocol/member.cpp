@@ -54,8 +54,8 @@ void Member::salvage(const Peer& coordinator, const ArchiveRequest& request) {
   JobTerms job;
   job.archive = request.archive;
   job.tiles = request.all_tiles;
-  world_.disk.archive(
-      job, request.checkpoint, request.tiles, request.kept, [this] { archive_silence_ = 0; }, then);
+  world_.disk.archive(job, request.checkpoint, request.tiles, request.kept,
+                      {[this] { archive_silence_ = 0; }}, then);
 }
 
 void Member::answer_salvager(ArchiveReply reply) {
@@ -82,7 +82,7 @@ HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
   if (heartbeat.probe) probe();
   return {roster_.epoch,
           world_.crew.iteration(),
-          world_.crew.was_idle() && !archiving_,
+          world_.crew.was_idle() && !(archiving_ && archiving_->holds_up_the_job),
           world_.crew.awaited_ranks(),
           world_.crew.health(),
           world_.crew.blocked_s(),
@@ -210,24 +210,39 @@ void Member::take(const Commit& commit) {
   hard_state_.record->advance(CheckpointId::at(roster_.epoch, commit.point));
   world_.disk.write_commit(hard_state_.record->checkpoint,
                            once_written([this, commit](Disk::Written) {
-                             if (commit.archive && !roster_.tiles_of(seat_).empty())
-                               return archive(commit);
+                             if (commit.archive != Commit::Archive::no) return archive(commit);
                              report(Milestone::recorded, {.point = commit.point});
                            }));
 }
 
-/// The job waits for this, so that the copy is not overwritten meanwhile, but goes on if it fails.
+/// The job waits until the copy may be overwritten, and goes on if the archive fails.
 void Member::archive(const Commit& commit) {
-  const CheckpointId checkpoint = *(archiving_ = hard_state_.record->checkpoint);
+  const CheckpointId checkpoint = hard_state_.record->checkpoint;
+  archiving_ = {checkpoint};
+  if (roster_.tiles_of(seat_).empty()) return end_archiving({});
   if (archive_silence_ >= archive_patience_) return give_up_on_archive();
+  const auto is_current = [this, checkpoint] {
+    return archiving_ && archiving_->checkpoint == checkpoint;
+  };
+  Disk::Watch watch{[this] { archive_silence_ = 0; }};
+  if (commit.archive == Commit::Archive::beside_the_workers) {
+    watch.on_set_aside = [this, is_current] {
+      if (is_current()) let_the_job_go_on();
+    };
+    watch.workers_bytes = world_.crew.needs().memory_bytes;
+  }
   ++archive_calls_;
-  world_.disk.archive(
-      *job_, checkpoint, roster_.tiles_of(seat_), commit.kept, [this] { archive_silence_ = 0; },
-      [this, checkpoint](Disk::Written written) {
-        --archive_calls_;
-        archive_silence_ = 0;
-        if (archiving_ == checkpoint) end_archiving(std::move(written.error));
-      });
+  world_.disk.archive(*job_, checkpoint, roster_.tiles_of(seat_), commit.kept, std::move(watch),
+                      [this, is_current](Disk::Written written) {
+                        --archive_calls_;
+                        archive_silence_ = 0;
+                        if (is_current()) end_archiving(std::move(written.error));
+                      });
+}
+
+void Member::let_the_job_go_on() {
+  if (std::exchange(archiving_->holds_up_the_job, false))
+    report(Milestone::recorded, {.point = archiving_->checkpoint.point()});
 }
 
 void Member::give_up_on_archive() {
@@ -236,8 +251,10 @@ void Member::give_up_on_archive() {
 }
 
 void Member::end_archiving(std::string error) {
-  const job::Point point = std::exchange(archiving_, std::nullopt)->point();
-  report(Milestone::recorded, {.point = point, .archive_error = std::move(error)});
+  report(Milestone::archived,
+         {.point = archiving_->checkpoint.point(), .archive_error = std::move(error)});
+  let_the_job_go_on();
+  archiving_.reset();
 }
 
 void Member::take(const Release& release) {

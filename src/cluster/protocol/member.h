@@ -80,6 +80,7 @@ class Member {
 
   void write_record(const Record& record);
   void archive(const Commit& commit);
+  void let_the_job_go_on();
   void give_up_on_archive();
   void answer_salvager(ArchiveReply reply);
   void end_archiving(std::string error);
@@ -118,10 +119,14 @@ class Member {
   std::vector<std::pair<TileRun, job::Point>> early_copies_;
   Pace pace_;
   std::optional<Epoch> pruned_from_;
-  std::optional<CheckpointId> archiving_;  // The copy that the job waits for.
-  Peer salvager_;                          // Who waits for an `ArchiveReply`, if anybody does.
-  int archive_calls_ = 0;                  // That have not come back, in any epoch.
-  int archive_silence_ = 0;                // Since one of them got on.
+  struct Archival {
+    CheckpointId checkpoint;
+    bool holds_up_the_job = true;
+  };
+  std::optional<Archival> archiving_;
+  Peer salvager_;            // Who waits for an `ArchiveReply`, if anybody does.
+  int archive_calls_ = 0;    // That have not come back, in any epoch.
+  int archive_silence_ = 0;  // Since one of them got on.
   int archive_patience_ = ticks::archive;
 
   struct Doubt {

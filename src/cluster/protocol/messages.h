@@ -211,8 +211,10 @@ struct Introduce {
 /// Every tile of this point is on two machines: record that. Answered by `Milestone::recorded`.
 struct Commit {
   job::Point point;
-  bool archive = false;  // And copy it to the shared directory.
-  CheckpointId kept;     // Which must not lose this one for it.
+  /// Whether to copy it to the archive too, which is answered by `Milestone::archived`.
+  enum class Archive : std::uint8_t { no, beside_the_workers, at_once };
+  Archive archive = Archive::no;
+  CheckpointId kept;  // The archive must not lose this one for it.
   TESSEL_FIELDS(point, archive, kept)
 };
 /// Every holder has recorded it, and so has a majority, so it is saved.
@@ -245,17 +247,25 @@ struct Locate {
   TESSEL_FIELDS(epoch, seat)
 };
 
-enum class Milestone : std::uint8_t { accepted, listening, running, stored, recorded, held };
+enum class Milestone : std::uint8_t {
+  accepted,
+  listening,
+  running,
+  stored,
+  recorded,
+  held,
+  archived
+};
 
 /// The sender and all below it have reached `stage`.
 struct Report {
   Epoch epoch;
   Milestone stage = Milestone::accepted;
-  job::Point point;                    // For `stored` and `recorded`; for `held`, as in the `Hold`.
+  job::Point point;                    // For `held`, as in the `Hold`.
   std::vector<WorkerContact> workers;  // For `listening`.
   Pace pace;                           // For `stored`.
   Needs needs;                         // For `stored`: the greatest.
-  std::string archive_error;           // For `recorded`.
+  std::string archive_error;           // For `archived`.
   std::int64_t furthest = 0;           // For `held`: no worker will end a later iteration.
   RecordVersion version;               // For `accepted`.
   bool to_root = false;                // A coordinator's node also has a seat, with children.

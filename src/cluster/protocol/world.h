@@ -34,11 +34,17 @@ class Disk {
   virtual void write_hard_state(const checkpoint::HardState& hard_state, OnWritten then) = 0;
   /// Makes the record name `checkpoint`.
   virtual void write_commit(const CheckpointId& checkpoint, OnWritten then) = 0;
+  struct Watch {
+    std::function<void()> on_progress;  // As long as it gets on.
+    /// If this is given, and there is memory to spare beside the workers', it takes the tiles into
+    /// memory and calls this. The store's copy may then be overwritten.
+    std::function<void()> on_set_aside;
+    std::uint64_t workers_bytes = 0;
+  };
   /// Copies these tiles to the job's shared directory, and leaves `kept` there. It may never call
-  /// back, and holds up no other operation. `on_progress` is called as long as it gets on.
+  /// back, and holds up no other operation. A call without `on_set_aside` ends those that had one.
   virtual void archive(const JobTerms& job, const CheckpointId& checkpoint, TileRun tiles,
-                       const CheckpointId& kept, std::function<void()> on_progress,
-                       OnWritten then) = 0;
+                       const CheckpointId& kept, Watch watch, OnWritten then) = 0;
   /// Sooner or later removes the copies of the epochs first <= e < end.
   virtual void prune(Epoch first, Epoch end) = 0;
 };

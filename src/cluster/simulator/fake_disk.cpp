@@ -112,7 +112,18 @@ void FakeDisk::write_commit(const CheckpointId& checkpoint, OnWritten then) {
 }
 
 void FakeDisk::archive(const protocol::JobTerms& job, const CheckpointId& checkpoint, TileRun tiles,
-                       const CheckpointId& kept, std::function<void()>, OnWritten then) {
+                       const CheckpointId& kept, Watch watch, OnWritten then) {
+  // Memory is short at every third iteration. Later saves overtake a copy that is set aside.
+  if (const Image* image = read_image(checkpoint, tiles);
+      image != nullptr && watch.on_set_aside && checkpoint.iteration % 3 != 0) {
+    process_.after(drive_.latency, std::move(watch.on_set_aside));
+    if (archive_.hangs) return;
+    return process_.after(clock_.about(100 * drive_.latency),
+                          [=, this, aside = *image, all_tiles = job.tiles] {
+                            archive_.add(tiles, aside, all_tiles, kept);
+                            then({});
+                          });
+  }
   if (archive_.hangs) return;
   process_.after(clock_.about(3 * drive_.latency), [=, this, all_tiles = job.tiles] {
     const Image* image = read_image(checkpoint, tiles);

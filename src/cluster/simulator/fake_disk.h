@@ -70,7 +70,7 @@ class FakeDisk final : public protocol::Disk {
   void write_hard_state(const checkpoint::HardState& hard_state, OnWritten then) override;
   void write_commit(const CheckpointId& checkpoint, OnWritten then) override;
   void archive(const protocol::JobTerms&, const CheckpointId&, TileRun, const CheckpointId& kept,
-               std::function<void()> on_progress, OnWritten then) override;
+               Watch watch, OnWritten then) override;
   void prune(Epoch first, Epoch end) override;
 
   /// Gives its copy of `from` that name too, if it has an intact one.

@@ -419,7 +419,7 @@ TEST_F(Copies, AnArchiveThatWasFullIsTriedAgain) {
   for (int tile = 0; tile < 4; ++tile) set(tile, 0, 50'000);
   save(1);
   OwnFolder::make(archive.directory_of({epoch, 1})).replace("did-not-fit", "");
-  archive.add({epoch, 1}, file(0), [] {});
+  archive.add({epoch, 1}, *read_copy(file(0)), [] {});
   EXPECT_EQ(archive.latest().iteration, 1);
 }
 
@@ -428,7 +428,7 @@ TEST_F(Copies, TheArchiveKeepsTheLatestWholeCheckpoints) {
   for (std::int64_t iteration = 1; iteration <= 3; ++iteration) {
     for (int tile = 0; tile < 4; ++tile) set(tile, iteration % 2, 50'000);
     save(iteration);
-    archive.add({epoch, iteration}, file(0), [] {});
+    archive.add({epoch, iteration}, *read_copy(file(0)), [] {});
   }
   EXPECT_EQ(archive.latest().iteration, 3);
   EXPECT_FALSE(exists(archive.directory_of({epoch, 1})));
