@@ -150,6 +150,21 @@ def test_an_archive_that_hangs_holds_up_neither_a_recovery_nor_the_nodes_end(job
         node.wait(75)
 
 
+def test_saves_go_on_while_the_archive_is_written_and_do_not_spoil_it(job):
+    waiting = HANGING.replace(';;) pause();', '; access("HERE/hanging", F_OK) == 0;) usleep(10000);')
+    job.node_environment = {"LD_PRELOAD": f"{library(job.tessel, 'waiting.so', waiting)} {job.program.saboteur}"}
+    hanging = job.tessel.write("", "hanging")
+    job.start(spares=0, options=[*ARCHIVE, "--archive-period", 0])
+    first = job.events("saved")[0]["iteration"]
+    for _ in range(3):  # These overwrite it on the machines' disks.
+        job.wait_for("saved")
+    assert not archived(job) and not job.events("notice")
+    hanging.unlink()
+    wait_until(lambda: first in archived(job), "the archive")
+    job.finish()
+    assert not job.events("notice")
+
+
 def test_an_archive_that_was_emptied_to_make_room_is_used_again(job):
     job.start(options=ARCHIVE)
     shutil.rmtree(job.directory / "archive")

@@ -1,10 +1,30 @@
 """Machines that are only slow. The simulator's tests have the rest of the rules."""
 
+import dataclasses
 import time
 
 import pytest
 
+from faults.jobs import library
 from support import wait_until
+
+# While the file `throttle` exists, a copy takes 0.4 s to sync, or twice that on the machine that the file names.
+THROTTLE = r"""
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+  char link[64], path[4096] = "", slowest[64] = "none";
+  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+  FILE* order = readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".copy") ? fopen("HERE/throttle", "re") : NULL;
+  if (order) {
+    usleep(fscanf(order, "%63s", slowest) == 1 && strstr(path, slowest) ? 800000 : 400000);
+    fclose(order);
+  }
+  return syscall(SYS_fdatasync, file);
+}
+"""
 
 
 def slow_down_the_disk(job, name):
@@ -39,6 +59,19 @@ def test_a_straggler_is_named_and_replaced(integer_job, request, resource, role)
     finish(job)
     job.tessel("report", "job")
     assert f"machine {victim} holds the job back" in (job.directory / "job" / "report.html").read_text()
+
+
+def test_a_disk_of_half_the_speed_is_replaced_if_the_disks_set_the_pace(integer_job):
+    job = integer_job
+    job.node_environment = {"LD_PRELOAD": f"{library(job.tessel, 'throttle.so', THROTTLE)} {job.program.saboteur}"}
+    job.program = dataclasses.replace(job.program, arguments=[*job.program.arguments, "--set", "outer=800"])
+    victim = job.start(machines=3, processes=3).followers()[0]
+    job.tessel.write(f"/scratch/{victim}/", "throttle")
+    job.hurry()
+    event = job.wait_for("straggler")
+    assert (event["machine"], event["resource"]) == (victim, "disk")
+    job.wait_for_recovery()
+    assert victim not in job.working() and not job.events("failed")
 
 
 @pytest.mark.parametrize("role", ["coordinator", "follower"])

@@ -98,7 +98,6 @@ double Gauges::wake_between(const Sample& first, const Sample& last) {
 
 void Gauges::tick(bool held) {
   running_.held_ticks += held;
-  running_.busy_ticks += disk_.begun > disk_.ended;
   if (++running_.ticks % protocol::ticks::second == 0) take_sample();
 }
 
@@ -107,6 +106,7 @@ void Gauges::take_sample() {
   running_.trips.clear();
   sample.has_stopped_worker = std::ranges::any_of(workers_, is_stopped, &Worker::pid);
   sample.time_s = seconds_on(CLOCK_MONOTONIC);
+  sample.disk = disk_.read();
   sample_processors(sample);
   std::map<std::string, double> tcp = tcp_counts();
   sample.sent = tcp["OutSegs"];
@@ -199,18 +199,18 @@ void Gauges::add_round_trips(protocol::Health& health) const {
 protocol::Health Gauges::health_between(const Sample& first, const Sample& last) const {
   const auto gain = [&](auto total) { return double(last.*total - first.*total); };
   const double seconds = gain(&Sample::time_s);
-  const auto share_of_last_second = [&](int Sample::*ticks) {
-    return float(last.*ticks - samples_.end()[-2].*ticks) / protocol::ticks::second;
-  };
+  const Sample& a_second_ago = samples_.end()[-2];
+  const std::chrono::duration<double> disk_busy = last.disk.busy - a_second_ago.disk.busy;
   const double lost = std::max(0.0, gain(&Sample::lost));
-  protocol::Health health{.processors = name_processors(),
-                          .starved = float(starvation_between(first, last)),
-                          .disk_busy = share_of_last_second(&Sample::busy_ticks),
-                          .held = share_of_last_second(&Sample::held_ticks),
-                          .written_bytes = float(disk_.bytes - bytes_before_),
-                          .wake_s = float(wake_between(first, last)),
-                          .lost_per_s = float(lost / seconds),
-                          .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
+  protocol::Health health{
+      .processors = name_processors(),
+      .starved = float(starvation_between(first, last)),
+      .disk_busy = float(disk_busy / (last.disk.time - a_second_ago.disk.time)),
+      .held = float(last.held_ticks - a_second_ago.held_ticks) / protocol::ticks::second,
+      .written_bytes = float(disk_.bytes - bytes_before_),
+      .wake_s = float(wake_between(first, last)),
+      .lost_per_s = float(lost / seconds),
+      .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
   add_round_trips(health);
   health.working = work_between(first, last);
   health.age_s = std::chrono::duration<float>(std::chrono::steady_clock::now() - began_).count();

@@ -42,7 +42,8 @@ class Gauges {
       double iterated_s = 0, waited_s = 0;
     };
     std::vector<Worker> workers;
-    int ticks = 0, busy_ticks = 0, held_ticks = 0;
+    int ticks = 0, held_ticks = 0;
+    Activity::Reading disk;
     float loop_s = 0;
     struct Trips {
       int all = 0, late = 0;

@@ -100,13 +100,15 @@ std::optional<Slowness> Baseline::judge_lateness(const Health& machine) const {
                               100 * machine.late, 100 * median_.late)};
 }
 
+/// Where the disks set the pace, the others are busy for half of the time beside one of half the
+/// speed. The job loses the time in which only that one writes, if the workers wait meanwhile.
 std::optional<Slowness> Baseline::judge_disk(const Health& machine) const {
-  constexpr double kLeastBusy = 0.5, kResolution = 0.03;
+  constexpr double kLeastBusy = 0.3, kLeastSlowness = 1.5;
   const double load =
       std::max(1.0, machine.written_bytes / std::max<double>(median_.written_bytes, 1));
-  const double expected = load * std::max<double>(median_.disk_busy, kResolution);
-  if (machine.disk_busy < std::max(kLeastBusy, kOutlier * expected)) return std::nullopt;
-  return Slowness{Resource::disk, median_.held,
+  const double expected = load * median_.disk_busy;
+  if (machine.disk_busy < std::max(kLeastBusy, kLeastSlowness * expected)) return std::nullopt;
+  return Slowness{Resource::disk, std::min<double>(median_.held, machine.disk_busy - expected),
                   fmt::format("its disk is busy {:.0f}% of the time, and the others' {:.0f}%",
                               100 * machine.disk_busy, 100 * median_.disk_busy)};
 }

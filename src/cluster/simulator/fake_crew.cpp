@@ -171,12 +171,14 @@ std::vector<int> FakeCrew::awaited_ranks() {
   return {rank_cut_off().value_or(0)};  // The others wait for the root of the reduction.
 }
 
-/// The disk is sampled as on a real node. The rest is known, and only blurred.
+/// The disk is timed as on a real node. The rest is known, and only blurred.
 std::optional<protocol::Health> FakeCrew::health() {
   constexpr int kSamples = 10;
   auto& samples = epoch_->samples;
-  samples.emplace_back(disk_.busy(), epoch_->started && epoch_->gate.holds(iteration()));
+  samples.push_back(
+      {now_s(), disk_.time_busy(), epoch_->started && epoch_->gate.holds(iteration())});
   if (samples.size() <= kSamples) return std::nullopt;
+  const auto first = samples.front();
   samples.pop_front();
   const int host = process_.host();
   if (workshop_.crowded.contains(host) || workshop_.lossy.contains(host) ||
@@ -191,10 +193,9 @@ std::optional<protocol::Health> FakeCrew::health() {
   if (workshop_.stuttering.contains(host)) health.still = 0.7f + 0.1f * blur();
   health.age_s = float(now_s() - epoch_->opened_s);
   if (epoch_->started) health.working = 0.48f * float(work() / workshop_.iteration_time);
-  for (auto [busy, held] : samples) {
-    health.disk_busy += float(busy) / kSamples;
-    health.held += float(held) / kSamples;
-  }
+  const std::chrono::duration<double> busy = disk_.time_busy() - first.disk_busy;
+  health.disk_busy = float(busy.count() / std::max(now_s() - first.time_s, 1e-3));
+  for (const auto& sample : samples) health.held += float(sample.is_held) / kSamples;
   return health;
 }
 

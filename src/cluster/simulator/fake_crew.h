@@ -80,9 +80,13 @@ class FakeCrew final : public protocol::Crew {
     protocol::Gate gate;
     Image image;
     std::int64_t at_last_heartbeat = -1;
-    std::deque<std::pair<bool, bool>>
-        samples;              // At each heartbeat: the disk was busy, the gate held.
-    std::set<int> strangers;  // Seats that it talks to, and has not been introduced to.
+    struct Sample {
+      double time_s = 0;
+      Time disk_busy{};
+      bool is_held = false;
+    };
+    std::deque<Sample> samples;  // At each heartbeat.
+    std::set<int> strangers;     // Seats that it talks to, and has not been introduced to.
     std::optional<Time> blocked_since;
     protocol::PaceMeter meter;
     protocol::Pace pace;

@@ -64,6 +64,16 @@ Time FakeDisk::draw_duration(Time usual) {
   return drawn + (drive_.slowdown - 1) * usual;
 }
 
+Time FakeDisk::time_busy() const {
+  return time_busy_ + (busy() ? clock_.now() - counted_at_ : Time());
+}
+
+void FakeDisk::count_pending(int more) {
+  time_busy_ = time_busy();
+  counted_at_ = clock_.now();
+  pending_ += more;
+}
+
 void FakeDisk::in_order(Action write, OnWritten then) {
   // The write lasts a little before the node hears so, and a crash may come between.
   Time lasts = std::max(free_at_, clock_.now()) + draw_duration(drive_.latency) - clock_.now();
@@ -72,9 +82,9 @@ void FakeDisk::in_order(Action write, OnWritten then) {
   // Overwriting needs no room, unless there is nothing to overwrite yet.
   bool fails = drive_.full && (drive_.contents.hard_state.store == 0 || clock_.one_in(2));
   if (!fails) process_.after(lasts, std::move(write));
-  ++pending_;
+  count_pending(1);
   process_.after(heard, [this, fails, then = std::move(then)] {
-    --pending_;
+    count_pending(-1);
     Written written{fails ? "the disk is full" : ""};
     for (const auto& [name, images] : drive_.contents.copies) {
       for (const Image& image : images) {
@@ -162,9 +172,9 @@ void FakeDisk::write_image(TileRun tiles, Image image, std::function<void(bool)>
   if (std::exchange(spoilt.intact, false)) referee_.overwritten(spoilt.checkpoint, name.epoch);
   if (clock_.one_in(2)) spoilt.checkpoint = image.checkpoint;
   drive_.contents.put(name, slot, spoilt);
-  ++pending_;
+  count_pending(1);
   process_.after(draw_duration(10 * drive_.latency), [=, this] {
-    --pending_;
+    count_pending(-1);
     if (name.epoch < adopters_[tiles]) return;
     referee_.overwritten(copies()[name][slot].checkpoint, name.epoch);
     drive_.contents.put(name, slot, image);

@@ -83,10 +83,12 @@ class FakeDisk final : public protocol::Disk {
   bool is_full() const { return drive_.full; }
   bool is_old() const { return drive_.old; }
   bool busy() const { return pending_ > 0; }
+  Time time_busy() const;
 
  private:
   /// How long a write takes that usually takes so long.
   Time draw_duration(Time usual);
+  void count_pending(int more);
   void in_order(Action write, OnWritten then);
 
   Clock& clock_;
@@ -96,6 +98,7 @@ class FakeDisk final : public protocol::Disk {
   Referee& referee_;
   Time free_at_{};
   int pending_ = 0;
+  Time time_busy_{}, counted_at_{};
   std::map<TileRun, Epoch> adopters_;  // No write of an earlier epoch lands after an adoption.
   std::map<checkpoint::CopyName, int> first_slots_;  // Of adopted copies, until they are written.
 };

@@ -32,6 +32,7 @@ TEST(Health, ADiskIsSlowOnlyForItsLoadAndOnlyIfWorkersWait) {
   const auto busy = [](Health& one) { one.disk_busy = 1; };
   EXPECT_EQ(verdict(busy, waiting), Resource::disk);
   EXPECT_FALSE(verdict(busy, {.disk_busy = 0.1}));
+  EXPECT_EQ(verdict(busy, {.disk_busy = 0.5, .held = 0.6}), Resource::disk);
   EXPECT_FALSE(verdict(busy, {.disk_busy = 0.7, .held = 0.8}));
   const auto loaded = [](Health& one) { one = {.disk_busy = 1, .written_bytes = 1e10}; };
   EXPECT_FALSE(verdict(loaded, waiting));
