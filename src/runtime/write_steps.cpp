@@ -153,21 +153,29 @@ dense::PieceOptions options_for_pieces(Worker& worker) {
   });
 }
 
-/// For rank 0, of the file that has just been written, if that is wanted. Workers that see the file
-/// share the work. Each opens it only now, after all have closed it.
-std::uint64_t hash_of_written(Worker& worker) {
+/// For rank 0, of the file that has just been written, if that is wanted. Unless its writers have
+/// hashed it, workers that see the file share the work. Each opens it only now, after all have
+/// closed it.
+std::uint64_t hash_of_written(Worker& worker, std::optional<files::WrittenHash> written) {
   if (!worker.written.hashes()) return 0;
   const std::string path = dense::from_rank_0(worker.team, [&] {
     return worker.written.wants_hash() ? worker.written.current_path() : "";
   });
   if (path.empty()) return 0;
+  const std::int64_t chunks =
+      collectives::max_of_all(worker.team, written ? written->all_chunks() : 0);
+  if (chunks > 0) {
+    TESSEL_CHECK(
+        collectives::sum_of_all(worker.team, written ? written->own_chunks() : 0) == chunks,
+        "each byte of an output is written once");
+    return dense::combine_together(
+        worker.team, [&] { return written ? written->finish(path) : 0; }, std::plus());
+  }
   const bool is_hidden = collectives::max_of_all(worker.team, access(path.c_str(), R_OK) != 0);
   const files::Share share{worker.team.rank(), is_hidden ? 1 : worker.team.size()};
-  std::uint64_t hash = 0;
-  dense::together(worker.team, [&] {
-    if (share.index < share.count) hash = files::hash_share(path, share);
-  });
-  return collectives::combine_all(worker.team, hash, std::plus());
+  return dense::combine_together(
+      worker.team, [&] { return share.index < share.count ? files::hash_share(path, share) : 0; },
+      std::plus());
 }
 
 /// Whether the file went straight from the workers to the submitter. One that is small is not worth
@@ -202,6 +210,7 @@ void write_file(Worker& worker, Instance& instance, const files::Location& locat
   const bool is_in_pieces = goes_in_pieces(worker, location, instance, declared);
   if (!is_in_pieces && was_streamed(worker, instance, location, declared, options)) return;
   if (is_in_pieces) worker.host.drafts_in(dense::folder_of_pieces(location, declared));
+  std::optional<files::WrittenHash> written;
   if (is_in_pieces)
     dense::write_in_pieces(worker.team, location, declared, worker.instances.dense(instance),
                            options_for_pieces(worker), options);
@@ -209,8 +218,10 @@ void write_file(Worker& worker, Instance& instance, const files::Location& locat
     sparse::write_entries(worker.files, location, declared, instance.sparse->sorted(worker.team),
                           options);
   else
-    worker.files.write(location, declared, worker.instances.dense(instance), options);
-  const std::uint64_t hash = hash_of_written(worker);
+    written =
+        worker.files.write(location, declared, worker.instances.dense(instance), options,
+                           worker.written.hashes() ? dense::Hashing::on : dense::Hashing::off);
+  const std::uint64_t hash = hash_of_written(worker, std::move(written));
   const bool shares_pieces = is_in_pieces && all_share_the_stage(worker);
   // All wait for the delivery, since an error that any of them met next would end it.
   on_rank_0(worker, [&] { worker.written.end_write(is_in_pieces, shares_pieces, hash); });

@@ -164,6 +164,10 @@ std::vector<OtherUser> other_authors_of(const FileDescriptor& file) {
 
 FileDescriptor open_input(const std::string& path, int flags) {
   look_afresh(path);
+  return open_fresh_input(path, flags);
+}
+
+FileDescriptor open_fresh_input(const std::string& path, int flags) {
   const Way way = way_to(path);
   FileDescriptor file = open_as(path, way, flags);
   for (const Way::Detour& link : way.detours)

@@ -31,6 +31,8 @@ std::vector<OtherUser> other_authors_of(const FileDescriptor& file);
 
 /// These are as open(2): if that fails, the result is empty and errno says why.
 FileDescriptor open_input(const std::string& path, int flags);
+/// For a path that this machine has just looked at afresh (file_server.h).
+FileDescriptor open_fresh_input(const std::string& path, int flags);
 FileDescriptor open_output(const std::string& path, int flags, mode_t mode = 0);
 /// Opens, with O_PATH, the folder in which an output lies, and first makes it as `mkdir -p` does.
 /// It fails as they do.

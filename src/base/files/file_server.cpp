@@ -2,8 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/ioctl.h>
 #include <sys/sysmacros.h>
+#include <sys/vfs.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 #include <sstream>
 
@@ -66,6 +70,29 @@ bool has_common_locks(const FileDescriptor& file) {
       return line.find(",local_lock=none") != std::string::npos ||
              line.find(",flock") != std::string::npos;
   return false;
+}
+
+int create_striped(const std::string& path, unsigned mode, double bytes) {
+  // These are of Lustre's lustre_user.h, which few machines have.
+  constexpr long kLustre = 0x0BD00BD0;
+  constexpr int kDelayLayout = O_NOCTTY | O_ASYNC;
+  constexpr double kMostServers = 2000, kBytesAServer = 256 << 20;
+  struct {
+    std::uint32_t version = 0x0BD10BD0, pattern = 1;  // Striping without redundancy.
+    std::uint64_t object[2] = {};
+    std::uint32_t stripe_bytes = 4 << 20;
+    std::uint16_t servers = 0, first_server = UINT16_MAX;  // Lustre chooses it.
+  } layout;
+  layout.servers = std::uint16_t(std::min(bytes / kBytesAServer, kMostServers));
+  struct statfs system;
+  const bool stripes = layout.servers >= 4 && statfs(directory_of(path).c_str(), &system) == 0 &&
+                       system.f_type == kLustre;
+  const int file = open(path.c_str(),
+                        O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC | (stripes ? kDelayLayout : 0), mode);
+  if (file < 0 || !stripes || ioctl(file, _IOW('f', 154, long), &layout) == 0) return file;
+  close(file);  // Without a layout it cannot be written, so it is made again as the site would.
+  unlink(path.c_str());
+  return create_striped(path, mode, 0);
 }
 
 void expect_writes_accepted(const FileDescriptor& file) {

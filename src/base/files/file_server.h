@@ -23,6 +23,10 @@ void again_if_stale(const std::function<void()>& look);
 /// NFS's `nolock` or `local_lock`, or Lustre's `localflock`.
 bool has_common_locks(const FileDescriptor& file);
 
+/// Makes a new file for about `bytes`, as open(2) with O_CREAT | O_EXCL | O_RDWR. On Lustre a large
+/// one is spread over many servers, since by default one would take it all, at about 2 GB/s.
+int create_striped(const std::string& path, unsigned mode, double bytes);
+
 /// A server refuses a write, as when it is full, only after the call has returned, and only the
 /// descriptors that were open by then are told. This throws the WorldError of any such write.
 void expect_writes_accepted(const FileDescriptor& file);

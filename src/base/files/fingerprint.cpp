@@ -70,6 +70,20 @@ auto between_writers(const std::string& path, Acquaintance acquaintance, bool te
   }
 }
 
+/// For an input that is part of a file, which `hash` may find malformed.
+template <class Hash>
+std::uint64_t hash_part(const job::Input& input, const std::string& path, Acquaintance acquaintance,
+                        Share share, Hash hash) try {
+  return between_writers(path, acquaintance, /*tells=*/share.index == 0, hash);
+} catch (const Malformed& problem) {
+  // A linked file may only be missing on this machine.
+  if (acquaintance == Acquaintance::itself && input.kind != job::Input::Kind::linked_dataset)
+    return hash_text(problem.what(), share.index);
+  throw UserError(fmt::format("cannot read {}{}: {}",
+                              input.array.empty() ? "" : "`" + input.array + "` from ",
+                              to_string(Location{input.path, input.dataset}), problem.what()));
+}
+
 FileDescriptor open_archive(const std::string& path) {
   FileDescriptor file = open_input(path, O_RDONLY | O_NONBLOCK);
   if (!file) throw_errno("cannot open " + path);
@@ -115,14 +129,18 @@ void date_mapped_writes(const std::string& path) {
 }
 
 std::uint64_t hash_share(const std::string& path, Share share) {
-  constexpr std::int64_t kChunkBytes = 256 << 10;
-  const auto file = FileDescriptor::open(path, O_RDONLY);
-  const std::int64_t size = file.size(), chunks = size / kChunkBytes + 1;
+  const InputFile file = FileDescriptor::open(path, O_RDONLY);
+  const std::int64_t chunks = hashed_chunks_in(file.size());
+  return hash_chunks(file, share.begin(chunks), share.end(chunks));
+}
+
+std::uint64_t hash_chunks(const InputFile& file, std::int64_t begin, std::int64_t end) {
+  const std::int64_t size = file.size();
   std::uint64_t sum = 0;
   Bytes chunk;
-  for (std::int64_t i = share.begin(chunks); i < share.end(chunks); ++i) {
-    chunk.resize(std::min(kChunkBytes, size - i * kChunkBytes));
-    file.read_at(i * kChunkBytes, chunk);
+  for (std::int64_t i = begin; i < end; ++i) {
+    chunk.resize(std::clamp<std::int64_t>(size - i * kHashedChunkBytes, 0, kHashedChunkBytes));
+    file.read_at(i * kHashedChunkBytes, chunk);
     sum += hash_bytes(chunk, i);
   }
   return sum;
@@ -158,20 +176,19 @@ job::Input input_at(const Location& location, const std::string& path, Acquainta
 }
 
 std::uint64_t hash_share(const job::Input& input, const std::string& path,
-                         Acquaintance acquaintance, Share share) try {
+                         Acquaintance acquaintance, Share share) {
   if (!input.is_part_of_file()) return hash_share(path, share);
-  return between_writers(path, acquaintance, /*tells=*/share.index == 0, [&] {
+  return hash_part(input, path, acquaintance, share, [&] {
     if (input.kind == job::Input::Kind::members)
       return hash_npz_array(open_archive(path), input.chosen, share);
     return hash_hdf5_values({path, input.chosen}, share);
   });
-} catch (const Malformed& problem) {
-  // A linked file may only be missing on this machine.
-  if (acquaintance == Acquaintance::itself && input.kind != job::Input::Kind::linked_dataset)
-    return hash_text(problem.what(), share.index);
-  throw UserError(fmt::format("cannot read {}{}: {}",
-                              input.array.empty() ? "" : "`" + input.array + "` from ",
-                              to_string(Location{input.path, input.dataset}), problem.what()));
+}
+
+std::uint64_t hash_if_intact(const job::Input& input, const std::string& path,
+                             Acquaintance acquaintance) {
+  return hash_part(input, path, acquaintance, {},
+                   [&] { return hash_npz_array(open_archive(path), input.chosen, std::nullopt); });
 }
 
 std::vector<std::string> linked_files(const Location& location) try {

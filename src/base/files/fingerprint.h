@@ -14,6 +14,8 @@
 
 namespace tessel::files {
 
+class InputFile;
+
 /// Something that the job depends on has changed. That is no mistake in the program: the job is
 /// refused until that is undone.
 struct Changed : UserError {
@@ -49,6 +51,10 @@ void date_mapped_writes(const std::string& path);
 /// One share of the hash of a file's bytes. The shares' sum, modulo 2^64, is the hash, whatever
 /// their count.
 std::uint64_t hash_share(const std::string& path, Share share = {});
+/// That hash is a sum over chunks. The last is short, or empty.
+inline constexpr std::int64_t kHashedChunkBytes = 256 << 10;
+inline std::int64_t hashed_chunks_in(std::int64_t bytes) { return bytes / kHashedChunkBytes + 1; }
+std::uint64_t hash_chunks(const InputFile& file, std::int64_t begin, std::int64_t end);
 /// The whole of that hash, or 0 if there is no such file.
 std::uint64_t hash_of(const std::string& path);
 
@@ -70,6 +76,13 @@ job::Input input_at(const Location& location, const std::string& path, Acquainta
 /// A share of the hash of an input of any kind. `join_shares` makes the hash of those.
 std::uint64_t hash_share(const job::Input& input, const std::string& path,
                          Acquaintance acquaintance, Share share = {});
+/// Whether the hash of this input can be had without reading it, if its checksums are right.
+inline bool lists_checksums(const job::Input& input) {
+  return input.kind == job::Input::Kind::members && input.chosen.empty();
+}
+/// For such an input: the whole hash, on that trust.
+std::uint64_t hash_if_intact(const job::Input& input, const std::string& path,
+                             Acquaintance acquaintance);
 inline std::uint64_t join_shares(const job::Input& input, std::uint64_t a, std::uint64_t b) {
   return input.kind == job::Input::Kind::members ? a ^ b : a + b;
 }

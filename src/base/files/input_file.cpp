@@ -21,6 +21,8 @@ void InputFile::will_read(const Runs& runs) const {
 }
 
 FileDescriptor InputFile::descriptor(std::int64_t bytes) const {
+  // The library may move its position, or lock it.
+  if (held_) return FileDescriptor(FileDescriptor::open(path_to(own_), O_RDONLY).release(), name());
   FileDescriptor copy = loan_ ? FileDescriptor(memfd_create("input", MFD_CLOEXEC), "an input")
                               : FileDescriptor(fcntl(own_.get(), F_DUPFD_CLOEXEC, 0), own_.name());
   if (!copy) throw_errno("cannot read " + copy.name());

@@ -6,6 +6,7 @@
 
 namespace tessel::files {
 
+class HeldFile;
 class Loan;
 struct Runs;
 
@@ -13,10 +14,15 @@ struct Runs;
 class InputFile {
  public:
   InputFile(FileDescriptor own) : own_(std::move(own)) {}  // NOLINT(*-explicit-*)
+  InputFile(FileDescriptor copy, std::shared_ptr<HeldFile> held)
+      : own_(std::move(copy)), held_(std::move(held)) {}
   explicit InputFile(std::shared_ptr<Loan> loan)
       : own_(-1, "an input of the submitter's"), loan_(std::move(loan)) {}
 
   Loan* loan() const { return loan_.get(); }
+  HeldFile* held() const { return held_.get(); }
+  /// Empty if it is borrowed. Its position may be shared.
+  const FileDescriptor& own() const { return own_; }
   const std::string& name() const { return own_.name(); }
   std::int64_t size() const;
   void read_at(std::int64_t offset, std::span<std::byte> into) const;
@@ -29,6 +35,7 @@ class InputFile {
  private:
   FileDescriptor own_;
   std::shared_ptr<Loan> loan_;
+  std::shared_ptr<HeldFile> held_;
 };
 
 }  // namespace tessel::files

@@ -28,6 +28,7 @@ enum class Format {
   memory
 };
 
+class HeldFile;
 class Loan;
 
 struct Location {
@@ -40,6 +41,7 @@ struct Location {
   bool is_own_file = true;
   int memory = -1;             // If it is an argument of a resident job, the descriptor of those.
   std::shared_ptr<Loan> loan;  // If this machine lacks the file, and reads the submitter's.
+  std::shared_ptr<HeldFile> held;  // While a worker reads it as an input. Not encoded.
   /// If only a part of the file's array is to be read, the position at which that begins.
   std::vector<std::int64_t> start;
   /// What the program calls its other inputs, if it named no dataset here. A dataset that has one

@@ -282,11 +282,16 @@ std::string array_in_npz(InputFile file, const Location& location) {
   return choose_array(ZipArchive(std::move(file), location.meant_dataset() + ".npy"), location);
 }
 
-std::uint64_t hash_npz_array(InputFile file, const std::string& array, Share share) {
+std::uint64_t hash_npz_array(InputFile file, const std::string& array, std::optional<Share> share) {
   const ZipArchive archive(std::move(file), array + ".npy");
   std::vector<std::string> used;
   open_array(archive, array, used);
-  return archive.hash_share(used, share);
+  return share ? archive.hash_share(used, *share) : archive.hash_if_intact(used);
+}
+
+bool has_intact_shape_member(InputFile file, const Location& location) {
+  const ZipArchive archive(std::move(file), location.meant_dataset() + ".npy");
+  return choose_array(archive, location).empty() && archive.checksum_share({"shape.npy"}, {}) == 0;
 }
 
 }  // namespace tessel::files

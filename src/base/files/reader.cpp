@@ -12,6 +12,7 @@
 #include "base/files/audience.h"
 #include "base/files/gzip.h"
 #include "base/files/hdf5.h"
+#include "base/files/held_file.h"
 #include "base/files/matching.h"
 #include "base/files/matlab.h"
 #include "base/files/matrix_market.h"
@@ -64,7 +65,10 @@ FileDescriptor open_regular(const std::string& path) try {
 }
 
 InputFile open_file(const Location& location) {
-  return location.loan ? InputFile(location.loan) : open_regular(location.path);
+  if (location.loan) return InputFile(location.loan);
+  if (std::optional<InputFile> held = location.held ? location.held->open() : std::nullopt)
+    return std::move(*held);
+  return open_regular(location.path);
 }
 
 std::unique_ptr<ByteSource> plain_contents(InputFile file) {
@@ -422,7 +426,13 @@ bool holds_entries(const Location& location) {
 std::uint32_t checksum_share(const Location& location, Share share) {
   if (format_of_input(location) != Format::npz) return 0;
   return naming(location, {},
-                [&] { return ZipArchive(open_regular(location.path)).checksum_share(share); });
+                [&] { return ZipArchive(open_file(location)).checksum_share(share); });
+}
+
+bool has_intact_shape(const Location& location) {
+  return format_of_input(location) == Format::npz && naming(location, {}, [&] {
+           return has_intact_shape_member(open_file(location), location);
+         });
 }
 
 void expect_intact(const Location& location, std::uint32_t all_shares) {

@@ -86,6 +86,8 @@ bool holds_entries(const Location& location);
 /// them: the exclusive or of all shares goes to `expect_intact`, which throws a UserError unless 0.
 std::uint32_t checksum_share(const Location& location, Share share);
 void expect_intact(const Location& location, std::uint32_t all_shares);
+/// Whether the array's shape has a checksum of its own, as a SciPy matrix's has, and matches it.
+bool has_intact_shape(const Location& location);
 
 /// Throws the UserError for entries that a file repeats, and whose total does not fit an element.
 void refuse_totals(const Location& location, const Declared& array);

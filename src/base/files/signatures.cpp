@@ -10,6 +10,7 @@
 #include "base/files/audience.h"
 #include "base/files/elements.h"
 #include "base/files/gzip.h"
+#include "base/files/held_file.h"
 #include "base/files/matlab.h"
 #include "base/files/miniseed.h"
 #include "base/files/raw.h"
@@ -47,6 +48,7 @@ bool is_meant_as_raw(const Location& location, std::string_view signature) try {
 
 std::optional<InputFile> open_if_regular(const Location& location) {
   if (location.loan) return InputFile(location.loan);
+  if (location.held) return location.held->open();
   struct stat status;
   if (stat(location.path.c_str(), &status) < 0 || !S_ISREG(status.st_mode)) return std::nullopt;
   FileDescriptor file = open_input(location.path, O_RDONLY | O_NONBLOCK);

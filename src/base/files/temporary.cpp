@@ -39,8 +39,7 @@ Temporary::Temporary(const std::string& path, TemporaryOptions options)
   expect_replaceable(target_);
   old_ = fresh_status(options_.permissions_of);
   hidden_ = directory / fmt::format(".{}.partial-{}", file_name_of(target_), new_suffix());
-  const int number =
-      open(hidden_.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, old_ ? 0600 : 0666);
+  const int number = create_striped(hidden_, old_ ? 0600 : 0666, options_.bytes);
   if (number < 0) cannot_write(options_.shown, errno);
   file_ = FileDescriptor(number, options_.shown);
 }

@@ -17,6 +17,7 @@ struct TemporaryOptions {
   std::string shown;           // What messages call it, if not by its own path.
   std::string permissions_of;  // If there is a file here, it stands for the old one.
   Durability durability = Durability::synced;
+  double bytes = 0;  // About what it will hold, if that is known.
 };
 
 /// A hidden file, `.NAME.partial-*`, that will become the target of `path`, or else vanish. Until

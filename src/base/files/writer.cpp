@@ -95,7 +95,9 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
     expect_writable(location_, array_);
     if (options_.old) expect_no_other_arrays(location_, *options_.old);
     array_.element = expect_whole_update(location_, array_, options_.intakes);
-    file_ = std::make_unique<Temporary>(options_.instead, temporary_options(location_, options_));
+    TemporaryOptions how = temporary_options(location_, options_);
+    if (options_.dense) how.bytes = double(volume(array_.shape)) * double(size_of(array_.element));
+    file_ = std::make_unique<Temporary>(options_.instead, how);
     address_.data_offset = start_file(*file_, location_, array_, options_, placement_);
   });
   if (options_.placement && !placement_.empty()) *options_.placement = placement_;
@@ -181,6 +183,11 @@ Writer::Writer(const Location& location, Declared array, const DraftAddress& dra
     reversed_ = number;
 }
 
+void Writer::start_hashing() {
+  if (format_ == Format::npy || format_ == Format::raw)
+    hash_.emplace(file_.size(), data_offset_, share_.index == 0);
+}
+
 void Writer::write_run(std::int64_t first, std::int64_t count, const std::byte* elements) {
   TESSEL_CHECK(!lists_entries(format_), "a run was written to a list of entries");
   const std::size_t item_bytes = packed_bytes(element_);
@@ -194,6 +201,7 @@ void Writer::write_run(std::int64_t first, std::int64_t count, const std::byte* 
       reverse_bytes(*reversed_, reversed_buffer_);
       packed = reversed_buffer_.data();
     }
+    if (hash_) hash_->add(data_offset_ + position * item_bytes, {packed, length * item_bytes});
     if (format_ == Format::segy)
       naming(location_, [&] { SegyWriter(array_).write_run(file_, position, length, packed); });
     else if (sink_)

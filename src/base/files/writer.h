@@ -19,6 +19,7 @@
 #include "base/files/intake.h"
 #include "base/files/location.h"
 #include "base/files/shapes.h"
+#include "base/files/written_hash.h"
 
 namespace tessel::files {
 
@@ -102,6 +103,11 @@ class Writer {
   /// places from `first` on in the list; otherwise `first` is ignored.
   void write_entries(std::int64_t first, const Entries& entries);
 
+  /// Comes before any `write_run`, if each element will be written once. It does nothing unless the
+  /// draft's bytes are the finished file's.
+  void start_hashing();
+  std::optional<WrittenHash>& hash() { return hash_; }
+
   /// Once this returns, what was written is visible to the draft's maker, whose sync covers it.
   void finish();
 
@@ -116,6 +122,7 @@ class Writer {
   bool is_beside_maker_;
   Element element_;
   std::optional<Number> reversed_;  // If the file is raw and big-endian.
+  std::optional<WrittenHash> hash_;
   Bytes buffer_, reversed_buffer_;
 };
 

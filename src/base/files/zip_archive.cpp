@@ -9,6 +9,7 @@
 #include <ctime>
 
 #include "base/errors.h"
+#include "base/files/held_file.h"
 #include "base/files/zip_source.h"
 #include "base/hash.h"
 
@@ -25,16 +26,54 @@ std::string zip_message(int code) {
 
 class MemberBytes : public ByteSource {
  public:
-  MemberBytes(std::shared_ptr<zip> archive, const zip_stat_t& status)
+  MemberBytes(std::shared_ptr<zip> archive, const zip_stat_t& status, HeldFile* held)
       : archive_(std::move(archive)), status_(status) {
     rewind();
+    if (!held || !seeks_cheaply()) return;
+    share_ = held->share();
+    summed_ = &held->checksum_of(status.name);
   }
 
   std::int64_t size() const override { return status_.size; }
   std::uint32_t checksum() const { return status_.crc; }
   bool seeks_cheaply() const override { return status_.comp_method == ZIP_CM_STORE; }
 
+  /// A worker's share of the elements begins near its share of the bytes, so short gaps are filled.
   void read_at(std::int64_t offset, std::span<std::byte> into) override {
+    constexpr std::int64_t kLongestGap = 4 << 10;
+    if (!summed_) return read_only(offset, into);
+    const std::int64_t begin = share_.begin(size()), end = share_.end(size());
+    if (offset - (begin + summed_->bytes) <= kLongestGap)
+      sum_up_to(std::min(offset, end), begin, *summed_);
+    read_only(offset, into);
+    const std::int64_t next = begin + summed_->bytes,
+                       stop = std::min(end, offset + std::ssize(into));
+    if (offset <= next && next < stop) add(into.subspan(next - offset, stop - next), *summed_);
+  }
+
+  std::uint32_t checksum_of(Share share) {
+    HeldFile::Checksum fresh;
+    const bool is_begun = summed_ && share.index == share_.index && share.count == share_.count;
+    HeldFile::Checksum& sum = is_begun ? *summed_ : fresh;
+    sum_up_to(share.end(size()), share.begin(size()), sum);
+    return sum.value;
+  }
+
+ private:
+  static void add(std::span<const std::byte> bytes, HeldFile::Checksum& sum) {
+    sum.value =
+        libdeflate_crc32(sum.value, bytes.data(), bytes.size());  // Several times zlib's speed.
+    sum.bytes += std::ssize(bytes);
+  }
+
+  void sum_up_to(std::int64_t end, std::int64_t begin, HeldFile::Checksum& sum) {
+    for (Bytes piece; begin + sum.bytes < end; add(piece, sum)) {
+      piece.resize(std::min<std::int64_t>(end - begin - sum.bytes, 256 << 10));
+      read_only(begin + sum.bytes, piece);
+    }
+  }
+
+  void read_only(std::int64_t offset, std::span<std::byte> into) {
     errno = 0;
     if (offset != position_) seek(offset);
     read(into);
@@ -42,7 +81,6 @@ class MemberBytes : public ByteSource {
     if (position_ == size() && zip_fread(file_.get(), &beyond, 1) != 0) fail();
   }
 
- private:
   /// libzip may take a failed read for the end of the file, so only errno tells.
   [[noreturn]] void fail() const {
     if (is_trouble(errno)) throw_errno(fmt::format("cannot read {} in an archive", status_.name));
@@ -83,6 +121,8 @@ class MemberBytes : public ByteSource {
   zip_stat_t status_;
   std::unique_ptr<zip_file_t, decltype(&zip_fclose)> file_{nullptr, zip_fclose};
   std::int64_t position_ = 0;
+  Share share_;
+  HeldFile::Checksum* summed_ = nullptr;  // Of `share_`, if the file is held.
 };
 
 bool add_member(zip* archive, const ZipMember& member, const std::string& stretches_of) {
@@ -103,7 +143,7 @@ bool add_member(zip* archive, const ZipMember& member, const std::string& stretc
 
 }  // namespace
 
-ZipArchive::ZipArchive(InputFile file, const std::string& wanted) {
+ZipArchive::ZipArchive(InputFile file, const std::string& wanted) : held_(file.held()) {
   const std::string path = file.name();
   const std::int64_t bytes = file.size();
   int code = 0;
@@ -128,37 +168,35 @@ std::unique_ptr<ByteSource> ZipArchive::open(const std::string& member) const {
   if (found == zip_->indices.end() || zip_stat_index(zip_->archive, found->second, 0, &status) != 0)
     throw Malformed(fmt::format("expected a member {}, but found none", member));
   if (status.size >> 62) throw Malformed(fmt::format("the size of {} is damaged", member));
-  return std::make_unique<MemberBytes>(std::shared_ptr<zip>(zip_, zip_->archive), status);
+  return std::make_unique<MemberBytes>(std::shared_ptr<zip>(zip_, zip_->archive), status, held_);
 }
 
 /// A CRC is linear: that of a whole is the exclusive or of its parts', each followed by zeros.
 std::uint32_t ZipArchive::checksum_share(const std::vector<std::string>& names, Share share) const {
   std::uint32_t difference = 0;
-  Bytes piece;
   for (const std::string& name : names) {
-    const auto member = open(name);
-    if (!member->seeks_cheaply()) continue;
-    const std::int64_t size = member->size(), end = share.end(size);
-    std::uint32_t part = 0;
-    for (std::int64_t at = share.begin(size); at < end; at += piece.size()) {
-      piece.resize(std::min<std::int64_t>(end - at, 256 << 10));
-      member->read_at(at, piece);
-      part = libdeflate_crc32(part, piece.data(), piece.size());  // Several times zlib's speed.
-    }
-    difference ^= crc32_combine(part, 0, size - end);
-    if (share.index == 0) difference ^= static_cast<const MemberBytes&>(*member).checksum();
+    const auto opened = open(name);
+    auto& member = static_cast<MemberBytes&>(*opened);
+    if (!member.seeks_cheaply()) continue;
+    difference ^=
+        crc32_combine(member.checksum_of(share), 0, member.size() - share.end(member.size()));
+    if (share.index == 0) difference ^= member.checksum();
   }
   return difference;
 }
 
 std::uint64_t ZipArchive::hash_share(const std::vector<std::string>& names, Share share) const {
+  return (share.index == 0 ? hash_if_intact(names) : 0) ^ checksum_share(names, share);
+}
+
+std::uint64_t ZipArchive::hash_if_intact(const std::vector<std::string>& names) const {
   std::string list;
   for (const std::string& name : names) {
     const auto member = open(name);
     list += fmt::format("{} {} {}\n", name, member->size(),
                         static_cast<const MemberBytes&>(*member).checksum());
   }
-  return (share.index == 0 ? hash_text(list) : 0) ^ checksum_share(names, share);
+  return hash_text(list);
 }
 
 void write_archive(const std::string& path, const std::vector<ZipMember>& members,

@@ -24,15 +24,17 @@ class ZipArchive {
 
   /// As files::checksum_share.
   std::uint32_t checksum_share(Share share) const { return checksum_share(members(), share); }
+  /// If the file is held, what has been read of that share is not read again.
+  std::uint32_t checksum_share(const std::vector<std::string>& names, Share share) const;
 
   /// A share of a hash of these members' names, sizes and checksums, which is the same whether or
   /// not they are compressed. The shares' exclusive or is the hash. It changes too if a stored
   /// member ceases to match its checksum.
   std::uint64_t hash_share(const std::vector<std::string>& names, Share share) const;
+  std::uint64_t hash_if_intact(const std::vector<std::string>& names) const;
 
  private:
-  std::uint32_t checksum_share(const std::vector<std::string>& names, Share share) const;
-
+  HeldFile* held_;  // Or null. The open archive keeps it alive.
   std::shared_ptr<const OpenZip> zip_;
 };
 

@@ -107,7 +107,7 @@ using Version = std::array<std::int64_t, 4>;
 
 Version version_of(const InputFile& file) {
   struct stat status {};
-  if (file.loan() == nullptr && fstat(file.descriptor(0).get(), &status) < 0)
+  if (file.loan() == nullptr && fstat(file.own().get(), &status) < 0)
     throw_errno("cannot read " + file.name());
   return {file.size(), std::int64_t(status.st_ino), status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
@@ -158,7 +158,7 @@ struct Directory : OpenZip {
 
   bool parse(int& code) {
     errno = 0;
-    if (source.file->loan() == nullptr && entries.count() == 0) {
+    if (source.file->loan() == nullptr && source.file->held() == nullptr && entries.count() == 0) {
       FileDescriptor own = source.file->descriptor(0);
       archive = zip_fdopen(own.get(), 0, &code);
       if (archive != nullptr) own.release();  // libzip has closed it.

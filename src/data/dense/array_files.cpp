@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/files/entry_batch.h"
 #include "base/files/fingerprint.h"
+#include "base/files/held_file.h"
 #include "base/files/lender.h"
 #include "base/files/reader.h"
 #include "comm/collectives/setup.h"
@@ -121,7 +122,10 @@ std::int64_t ArrayFiles::measure(const files::Location& location, const files::D
     return team_.rank() == 0 ? files::measure(location, declared, dimension) : 0;
   };
   const std::int64_t extent = combine_together(team_, own, std::ranges::max);
-  test_checksums(location);
+  const auto is_proved = [&] {
+    return team_.rank() == 0 && location.memory < 0 && files::has_intact_shape(location);
+  };
+  if (!combine_together(team_, is_proved, std::logical_or())) test_checksums(location);
   return extent;
 }
 
@@ -145,8 +149,11 @@ files::Intake ArrayFiles::read(const files::Location& location, const files::Dec
 void ArrayFiles::test_checksums(const files::Location& location) {
   if (location.memory >= 0) return;
   const auto is_new = [&]() -> std::int64_t {
-    const std::uint64_t stamp = location.loan ? 0 : files::stamp_of(location.path).value;
-    return tested_.emplace(location.path, stamp).second;
+    if (team_.endpoint().seat() != 0) return 0;
+    std::optional<std::uint64_t> stamp = location.held ? location.held->stamp() : std::nullopt;
+    if (!stamp) stamp = location.loan ? 0 : files::stamp_of(location.path).value;
+    return tested_.emplace(location.path, *stamp).second ||
+           (location.held && location.held->is_on_trust());
   };
   if (combine_together(team_, is_new, std::ranges::max) == 0) return;
   // The submitter tests a file that it lends, or that would cross the network twice.
@@ -156,18 +163,24 @@ void ArrayFiles::test_checksums(const files::Location& location) {
     return borrower == team_.rank() ? location.loan->checksum() : 0;
   };
   files::expect_intact(location, combine_together(team_, damage, std::bit_xor()));
+  if (location.held) location.held->set_on_trust(false);
 }
 
-void ArrayFiles::write(const files::Location& location, const files::Declared& declared,
-                       const Array& array, files::DraftOptions options) {
-  if (files::lists_entries(files::format_of(location)))
-    return write_entries(
+std::optional<files::WrittenHash> ArrayFiles::write(const files::Location& location,
+                                                    const files::Declared& declared,
+                                                    const Array& array, files::DraftOptions options,
+                                                    Hashing hashing) {
+  if (files::lists_entries(files::format_of(location))) {
+    write_entries(
         location, declared,
         [&](const files::EntryVisitor& visit) { visit_nonzeros(declared, array, visit); }, options);
+    return std::nullopt;
+  }
   options.dense = true;
-  Output output(team_, location, declared, options);
+  Output output(team_, location, declared, options, hashing);
   output.write(array);
   output.publish();
+  return output.take_hash();
 }
 
 void ArrayFiles::write_entries(const files::Location& location, const files::Declared& declared,

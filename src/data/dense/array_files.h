@@ -72,6 +72,8 @@ std::optional<Rank> first_rank_with(collectives::Team& team, bool condition);
 /// The shape of a region, as files::Declared wants it.
 files::Shape shape_of(const Region& region);
 
+enum class Hashing : std::uint8_t { off, on };
+
 /// A worker has one for the whole run. Every call is collective, and fails alike on all workers.
 class ArrayFiles {
  public:
@@ -85,15 +87,18 @@ class ArrayFiles {
   files::Intake read(const files::Location& location, const files::Declared& declared,
                      Array& array);
 
-  /// Tests the file's checksums. `read` and `measure` call this; so must whatever else reads a
-  /// file. It is cheap for a file that was seen before, and whose dates are the same.
+  /// Tests the file's checksums. `read` calls this, and `measure` if it must; so must whatever else
+  /// reads a file. It is cheap for a file that was seen before, and whose dates are the same.
   void test_checksums(const files::Location& location);
   /// For when files may have been changed on purpose, which their dates can miss.
   void forget_checksums() { tested_.clear(); }
 
-  /// When this returns the file is whole.
-  void write(const files::Location& location, const files::Declared& declared, const Array& array,
-             files::DraftOptions options = {});
+  /// When this returns the file is whole. If `hashing` is on and the format allows, it gives each
+  /// worker that wrote its part of the file's hash.
+  std::optional<files::WrittenHash> write(const files::Location& location,
+                                          const files::Declared& declared, const Array& array,
+                                          files::DraftOptions options = {},
+                                          Hashing hashing = Hashing::off);
 
   /// The same for a sparse array. `own_entries` visits this worker's nonzeros, tile by tile, and
   /// may be called twice. No entry may be on two workers.

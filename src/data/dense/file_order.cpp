@@ -113,23 +113,27 @@ void visit_tile(const Array& array, const Tile& tile, const RunVisitor& visit) {
 
 }  // namespace
 
-bool has_long_runs(collectives::Team& team, const Array& array) {
+bool has_long_runs(collectives::Team& team, const Array& array, std::int64_t least_bytes) {
   constexpr std::int64_t kLongRunBytes = 64 << 10;
   const Box whole = array.region().box();
   std::int64_t runs = 0;
   for (const Tile& tile : array.tiles()) runs += runs_in(tile.box, whole);
   runs = collectives::sum_of_all(team, runs);
-  return runs <= 4 * team.tiles() ||
-         whole.size() / runs * std::int64_t(array.element_bytes()) >= kLongRunBytes;
+  if (runs <= 1) return true;
+  const std::int64_t mean_bytes = whole.size() / runs * std::int64_t(array.element_bytes());
+  return mean_bytes >= least_bytes && (runs <= 4 * team.tiles() || mean_bytes >= kLongRunBytes);
 }
 
 void visit_own_runs(const Array& array, const RunVisitor& visit) {
   for (const Tile& tile : array.tiles()) visit_tile(array, tile, visit);
 }
 
-void gather_runs(collectives::Team& team, const Array& array, int writers,
-                 const RunVisitor& visit) {
-  const std::int64_t total = array.region().size(), part = divide_up(total, writers);
+void gather_runs(collectives::Team& team, const Array& array, int writers, const RunVisitor& visit,
+                 Alignment alignment) {
+  const std::int64_t total = array.region().size();
+  if (total < writers * alignment.grain) alignment = {};
+  const std::int64_t skew = alignment.skew % alignment.grain;
+  const std::int64_t part = divide_up(total + skew, writers * alignment.grain) * alignment.grain;
   const std::int64_t step =
       divide_up(kChunkBytes * (writers == team.size() ? 1 : 8), array.element_bytes());
   const int spacing = team.size() / writers;
@@ -137,11 +141,12 @@ void gather_runs(collectives::Team& team, const Array& array, int writers,
   Bytes values;
   for (std::int64_t done = 0; done < part; done += step) {
     const auto chunk_of = [&](std::int64_t writer) {
-      return Stretch{writer * part + done,
-                     std::min(total, writer * part + std::min(part, done + step))};
+      const std::int64_t first = writer * part - skew;
+      return Stretch{std::max<std::int64_t>(0, first + done),
+                     std::min(total, first + std::min(part, done + step))};
     };
     std::vector<Parcel> parcels;
-    for (std::int64_t writer = own.begin / part; writer * part < own.end; ++writer)
+    for (std::int64_t writer = (own.begin + skew) / part; writer * part - skew < own.end; ++writer)
       if (Bytes bytes = pack_own(array, chunk_of(writer)); !bytes.empty())
         parcels.push_back({Rank(writer * spacing), std::move(bytes)});
     parcels = collectives::all_to_all(team, std::move(parcels));

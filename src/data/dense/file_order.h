@@ -12,13 +12,20 @@ using RunVisitor =
     std::function<void(std::int64_t first, std::int64_t count, const std::byte* elements)>;
 
 /// Whether the tiles' own runs are long enough to be written as they are. Short writes cost more in
-/// the file system than an exchange does. Collective.
-bool has_long_runs(collectives::Team& team, const Array& array);
+/// the file system than an exchange does. Several must also have `least_bytes` on average.
+/// Collective.
+bool has_long_runs(collectives::Team& team, const Array& array, std::int64_t least_bytes = 0);
 
 void visit_own_runs(const Array& array, const RunVisitor& visit);
 
+/// Places to cut a file: wherever a position, plus `skew`, is a multiple of `grain`.
+struct Alignment {
+  std::int64_t skew = 0, grain = 1;
+};
+
 /// So many workers, evenly spaced from rank 0, each get an equal part of the file, a few megabytes
 /// at a time. Collective, so `visit` must not throw.
-void gather_runs(collectives::Team& team, const Array& array, int writers, const RunVisitor& visit);
+void gather_runs(collectives::Team& team, const Array& array, int writers, const RunVisitor& visit,
+                 Alignment alignment = {});
 
 }  // namespace tessel::dense

@@ -35,19 +35,26 @@ struct InputFiles::Stamps {
   std::uint64_t sum = 0;     // 0 if no worker finds it.
   std::int64_t bytes = 0;
   bool is_in_memory = false;  // On any machine.
+  bool has_looked = true;
 };
 
 InputFiles::Stamps InputFiles::stamps_of(const std::function<std::string()>& path) {
   const auto look = [&] {
     files::Stamp own;
     const std::string where = path();
+    if (team_.endpoint().seat() != 0 && !borrowers_.lender_if_speaker()) {
+      if (held_) held_->note_stamp(0);
+      return Stamps{.has_looked = false};
+    }
     if (files::Lender* lender = borrowers_.lender_if_speaker())
       own = lender->stamp_of(where);
     else if (!borrowers_.includes_this_worker())
       own = files::stamp_of(where);
+    if (held_) held_->note_stamp(own.value);
     return Stamps{borrowers_.speaker() ? 0 : own.value, own.value, own.bytes, own.is_in_memory};
   };
   return combine_together(team_, look, [](Stamps a, Stamps b) {
+    if (!a.has_looked || !b.has_looked) return a.has_looked ? a : b;
     return Stamps{a.common == b.common ? a.common : 0, a.sum + b.sum, std::max(a.bytes, b.bytes),
                   a.is_in_memory || b.is_in_memory};
   });
@@ -126,12 +133,21 @@ void InputFiles::check_libraries() {
 
 files::Location InputFiles::open(const files::Location& location, const std::string& called,
                                  double bytes) {
+  held_.reset();
   if (!guests_.empty())
     together(team_, [&] {
       if (team_.endpoint().seat() == 0) files::expect_known_guests(guests_, location.path);
     });
-  if (!host_.lists_inputs() && team_.endpoint().placement().machines() == 1) return location;
   files::Location chosen = location;
+  const auto hold = [&] {
+    if (location.memory < 0 && !chosen.loan)
+      chosen.held = std::make_shared<files::HeldFile>(location.path,
+                                                      files::Share{team_.rank(), team_.size()});
+  };
+  if (!host_.lists_inputs() && team_.endpoint().placement().machines() == 1) {
+    hold();
+    return chosen;
+  }
   chosen.loan = borrowers_.find(location);
   job::Input input = identify(location, chosen.path);
   if (const auto speaker = borrowers_.speaker(); speaker && input.kind == Kind::linked_dataset)
@@ -147,6 +163,8 @@ files::Location InputFiles::open(const files::Location& location, const std::str
     });
     if (input.is_part_of_file()) chosen.name_dataset(input.chosen);
   }
+  hold();
+  held_ = chosen.held;
   check(input, bytes);
   open_ = input;
   open_path_ = chosen.path;
@@ -190,18 +208,38 @@ void InputFiles::adopt_from(Rank reader, const job::Input& input) {
 }
 
 bool InputFiles::was_disturbed() {
-  return open_ && host_.saves() && open_->is_part_of_file() &&
-         stamps_of([&] { return open_path_; }).sum != checks_[open_->name()].stamps;
+  const bool was_trusted = let_go();
+  if (!open_ || !host_.saves() || !open_->is_part_of_file()) return false;
+  const Stamps stamps = stamps_of([&] { return open_path_; });
+  const bool has_new_stamp = stamps.sum != checks_[open_->name()].stamps;
+  if (was_trusted) checks_.erase(open_->name());
+  // A change that its stamp misses is no mistake of the program's, but a first damage is.
+  if (was_trusted && !has_new_stamp && !never_tested_.contains(open_->name()))
+    compare(*open_, open_path_, stamps);
+  return has_new_stamp;
+}
+
+bool InputFiles::let_go() {
+  const std::shared_ptr<files::HeldFile> held = std::exchange(held_, nullptr);
+  if (held) held->close();
+  return held && held->is_on_trust();
 }
 
 void InputFiles::close() {
+  const bool is_on_trust = let_go();
   const std::optional<job::Input> input = std::exchange(open_, std::nullopt);
   if (!input || !host_.saves()) return;
   const Stamps stamps = stamps_of([&] {
     if (team_.endpoint().seat() == 0) files::date_mapped_writes(open_path_);
     return open_path_;
   });
-  if (stamps.sum != checks_[input->name()].stamps) {
+  const bool has_new_stamp = stamps.sum != checks_[input->name()].stamps;
+  // After only its shape was read, the next reading is to test the checksums.
+  if (is_on_trust)
+    checks_.erase(input->name());
+  else
+    never_tested_.erase(input->name());
+  if (has_new_stamp) {
     if (input->is_part_of_file() && stamps.sum != 0) return compare(*input, open_path_, stamps);
     throw WorldError(open_path_ + " was changed while the job read it");
   }
@@ -275,7 +313,9 @@ void InputFiles::compare(const job::Input& input, const std::string& path, const
   if (against == Against::submitter_too) compare_with_submitters(seen);
   if (!host_.saves()) return;
   if (const job::Input* earlier = job::contradiction(inputs_, seen)) throw files::Changed(*earlier);
-  if (add(seen) && team_.rank() == 0) host_.read_input(seen);
+  if (!add(seen)) return;
+  if (held_ && held_->is_on_trust()) never_tested_.insert(seen.name());
+  if (team_.rank() == 0) host_.read_input(seen);
 }
 
 /// What all the machines see may be old, as when the last job's output went to the submitter. An
@@ -299,8 +339,17 @@ void InputFiles::compare_with_submitters(const job::Input& seen) {
 }
 
 std::uint64_t InputFiles::hash_as_one(const job::Input& input, const std::string& path) {
-  const auto share = [&] {
-    return files::hash_share(input, path, acquaintance_with(input), {team_.rank(), team_.size()});
+  const bool trusts = held_ && files::lists_checksums(input);
+  if (trusts) held_->set_on_trust(true);
+  const auto share = [&]() -> std::uint64_t {
+    if (trusts)
+      return team_.rank() == 0 ? files::hash_if_intact(input, path, acquaintance_with(input)) : 0;
+    const files::Share own{team_.rank(), team_.size()};
+    if (const auto file = held_ && !input.is_part_of_file() ? held_->open() : std::nullopt) {
+      const std::int64_t chunks = files::hashed_chunks_in(file->size());
+      return files::hash_chunks(*file, own.begin(chunks), own.end(chunks));
+    }
+    return files::hash_share(input, path, acquaintance_with(input), own);
   };
   return combine_together(team_, share, std::bind_front(files::join_shares, input));
 }

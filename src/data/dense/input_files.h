@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/files/fingerprint.h"
+#include "base/files/held_file.h"
 #include "base/files/location.h"
 #include "base/files/writers_watch.h"
 #include "base/job/host.h"
@@ -24,6 +25,10 @@ namespace tessel::dense {
 /// workers share that work if they see one file. If their machines have copies, each machine hashes
 /// the whole of its own. For the machines that have none, the submitter hashes its file, and lends
 /// it.
+///
+/// One worker of each machine asks the file server about the file, and the others only open it. A
+/// sparse .npz that all see is not read for its hash: that is taken from the checksums that it
+/// lists, which the reading then tests (`ArrayFiles::test_checksums`).
 class InputFiles {
  public:
   /// Paths on this machine, by names that are the same on all.
@@ -89,6 +94,8 @@ class InputFiles {
   files::Acquaintance acquaintance_with(const job::Input& input) const;
   /// Returns whether it is new.
   bool add(const job::Input& input);
+  /// Closes the open input's file. Returns whether its hash is still on trust.
+  bool let_go();
   void check_libraries();
   void check(const job::Input& input, double bytes);
   void compare(const job::Input& input, const std::string& path, const Stamps& stamps,
@@ -114,6 +121,8 @@ class InputFiles {
   std::set<std::string> opened_;  // The paths that rank 0 has found to lead where they should.
   std::optional<job::Input> open_;
   std::string open_path_;
+  std::shared_ptr<files::HeldFile> held_;  // Of the open input, unless it is borrowed.
+  std::set<std::string> never_tested_;     // The names of those whose first hash is still on trust.
 };
 
 }  // namespace tessel::dense

@@ -2,6 +2,10 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+
+#include "base/files/fingerprint.h"
+#include "base/thresholds.h"
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
 #include "data/dense/array_files.h"
@@ -12,19 +16,33 @@ namespace tessel::dense {
 using collectives::Parcel;
 
 Output::Output(collectives::Team& team, const files::Location& location,
-               const files::Declared& declared, const files::DraftOptions& options)
-    : team_(team), element_bytes_(size_of(declared.element)) {
+               const files::Declared& declared, const files::DraftOptions& options, Hashing hashing)
+    : team_(team), element_bytes_(size_of(declared.element)), hashing_(hashing) {
   files::DraftAddress address;
   together(team, [&] {
     if (team.rank() == 0) address = draft_.emplace(location, declared, options).address();
   });
   collectives::broadcast_in_place(team, Rank(0), std::as_writable_bytes(std::span(&address, 1)));
 
-  const bool is_hidden = collectives::max_of_all(team, access(address.path, W_OK) != 0);
-  writers_ = is_hidden ? 1 : team.size();
-  if (team.rank() < writers_)
+  // Each writer costs the file server an open, a sync and a lock, which take as long as this.
+  const auto bytes_a_writer = threshold<std::int64_t>(1 << 20, 1);
+  const auto item_bytes =
+      std::max<std::int64_t>(1, files::packed_bytes(files::element_of(declared.element)));
+  writers_ = team.size();
+  if (options.dense)
+    writers_ = int(std::clamp<std::int64_t>(
+        files::volume(declared.shape) * item_bytes / bytes_a_writer, 1, writers_));
+  const int spacing = team.size() / writers_;
+  const auto writes = [&] {
+    return team.rank() % spacing == 0 && team.rank() / spacing < writers_;
+  };
+  if (writers_ > 1 && collectives::max_of_all(team, writes() && access(address.path, W_OK) != 0))
+    writers_ = 1;
+  alignment_ = {address.data_offset / item_bytes, divide_up(files::kHashedChunkBytes, item_bytes)};
+  if (writes())
     attempt([&] {
-      writer_.emplace(location, declared, address, files::Share{team.rank(), writers_});
+      writer_.emplace(location, declared, address, files::Share{team.rank() / spacing, writers_});
+      if (hashing == Hashing::on) writer_->start_hashing();
     });
 }
 
@@ -41,8 +59,12 @@ void Output::write(const Array& array) {
   const auto write_run = [&](std::int64_t first, std::int64_t count, const std::byte* elements) {
     attempt([&] { writer_->write_run(first, count, elements); });
   };
-  if (is_shared() && has_long_runs(team_, array)) return visit_own_runs(array, write_run);
-  gather_runs(team_, array, writers_, write_run);
+  // The chunk at the end of each run is read back for its hash.
+  const std::int64_t least_bytes =
+      hashing_ == Hashing::on ? threshold<std::int64_t>(16 * files::kHashedChunkBytes, 0) : 0;
+  if (is_shared() && has_long_runs(team_, array, least_bytes))
+    return visit_own_runs(array, write_run);
+  gather_runs(team_, array, writers_, write_run, alignment_);
 }
 
 void Output::write_entries(std::int64_t first,
@@ -96,6 +118,10 @@ void Output::publish() {
   together(team_, [&] {
     if (draft_) draft_->publish();
   });
+}
+
+std::optional<files::WrittenHash> Output::take_hash() {
+  return writer_ ? std::move(writer_->hash()) : std::nullopt;
 }
 
 }  // namespace tessel::dense
