@@ -114,7 +114,7 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Na
     return "name the dimensions, as in `fft(x, (0, 1))`";
   if (kHabits.contains(name)) return fmt::format("did you mean `{}`?", kHabits.at(name));
   for (const char* solver : {"cg", "bicgstab", "gmres", "lsqr", "lsmr", "lbfgs", "cg_many",
-                             "lsqr_many", "lsmr_many", "dot_product_test"})
+                             "lsqr_many", "lsmr_many", "dot_product_test", "gradient_test"})
     if (name == solver) return "add `import solvers`";
   if (name == "solve" || name == "cholesky" || name == "symmetric_eigen")
     return "add `import matrices`";
