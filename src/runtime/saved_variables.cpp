@@ -24,6 +24,7 @@ std::pair<dense::Box, dense::Box> slice_of(dense::Box box, const plan::Component
   std::vector<int> kept(box.rank);
   std::ranges::copy(std::views::iota(0, box.rank), kept.begin());
   for (const plan::Component::Place& place : component.places | std::views::reverse) {
+    if (place.dimension == plan::Component::Place::kField) continue;
     const int d = kept[place.dimension];
     box.low[d] = std::max(box.low[d], place.position);
     box.high[d] = std::min(box.high[d], place.position + 1);
@@ -37,7 +38,19 @@ std::pair<dense::Box, dense::Box> slice_of(dense::Box box, const plan::Component
   return {box, own};
 }
 
-void copy_component(collectives::Team& team, const plan::Component& component,
+/// Puts each of `values` at `offset` in an element of the box.
+void fill_field(const Bytes& values, std::size_t offset, const dense::Patch& to,
+                const dense::Box& box) {
+  if (box.empty()) return;
+  const std::size_t bytes = values.size() / box.size();
+  Bytes elements(box.size() * to.element_bytes);
+  dense::pack(to, box, elements.data());
+  for (std::size_t i = 0; i < std::size_t(box.size()); ++i)
+    std::copy_n(&values[i * bytes], bytes, &elements[i * to.element_bytes + offset]);
+  dense::unpack(elements.data(), to, box);
+}
+
+void copy_component(collectives::Team& team, const Type& element, const plan::Component& component,
                     const dense::Array& from, dense::Array& whole) {
   std::vector<dense::Transfer::Request> requests;
   for (TileId tile(0); tile < TileId(team.tiles()); ++tile)
@@ -47,14 +60,17 @@ void copy_component(collectives::Team& team, const plan::Component& component,
   std::vector<dense::Patch> targets;
   for (const dense::Tile& tile : whole.tiles()) {
     const dense::Box box = slice_of(tile.box, component).second;
-    const Bytes& slice = slices.emplace_back(box.size() * whole.element_bytes());
-    targets.push_back(dense::Patch::packed(slice.data(), box, whole.element_bytes()));
+    const Bytes& slice = slices.emplace_back(box.size() * from.element_bytes());
+    targets.push_back(dense::Patch::packed(slice.data(), box, from.element_bytes()));
   }
   dense::Transfer transfer(team, from.layout(), from.format(), requests);
   transfer.start(from, targets);
   transfer.finish(targets);
+  const plan::Component::Place& first = component.places.front();
+  const std::size_t offset =
+      first.dimension == plan::Component::Place::kField ? offset_of(element, first.position) : 0;
   for (std::size_t i = 0; const dense::Tile& tile : whole.tiles())
-    dense::unpack(slices[i++].data(), tile.patch, slice_of(tile.box, component).first);
+    fill_field(slices[i++], offset, tile.patch, slice_of(tile.box, component).first);
 }
 
 /// What one procedure's names and slots stand for.
@@ -98,7 +114,8 @@ dense::Region SavedVariable::region() const {
   if (!components.empty()) {
     dense::Region whole = components.front()->region;
     for (const plan::Component::Place& place : named->components.front().places)
-      insert_dimension(whole, place.dimension, place.extent);
+      if (place.dimension != plan::Component::Place::kField)
+        insert_dimension(whole, place.dimension, place.extent);
     return whole;
   }
   std::vector<std::int64_t> shape;
@@ -125,9 +142,9 @@ SharedInstance SavedVariable::as_array(Worker& worker) const {
   const auto whole =
       std::make_shared<Instance>(Instance{.region = region(), .format = {size_of(element())}});
   whole->layout = std::make_shared<dense::Layout>(dense::Layout::in_order(region(), team.tiles()));
-  whole->dense.emplace(whole->layout, whole->format, team.own_tiles(), Contents::anything);
+  whole->dense.emplace(whole->layout, whole->format, team.own_tiles(), Contents::zeros);
   for (std::size_t i = 0; i < components.size(); ++i)
-    copy_component(team, named->components[i], worker.instances.dense(*components[i]),
+    copy_component(team, element(), named->components[i], worker.instances.dense(*components[i]),
                    *whole->dense);
   whole->dense->mark_written();
   return whole;

@@ -62,6 +62,7 @@ class Case:
     def __init__(self, seed):
         self.random = random.Random(seed)
         self.type, self.element, self.define = KINDS[seed % len(KINDS)]
+        self.is_plain = seed >= len(KINDS)
         self.serial = itertools.count(1)
 
     def source(self):
@@ -101,7 +102,12 @@ class Case:
 
     def write(self):
         """The program, and the numbers of each line that it must print."""
-        statements = [self.statement() for _ in range(7)]
+        statements = []
+        while len(statements) < 7:
+            text, act = self.statement()
+            # Without these, an array of small states is stored as one array for each field.
+            if not (self.is_plain and re.search(r"\b(for|each) .*cells|cells\[0\]", text)):
+                statements.append((text, act))
         lists = {"one": [], "other": [], "cells": [[] for _ in range(CELLS)]}
         expected = []
         for step in range(3):
@@ -127,7 +133,7 @@ def numbers_in(line):
     return [float(word) for word in re.findall(r"-?(?:inf|nan|\d[\d.e+-]*)", line)]
 
 
-@pytest.mark.parametrize("seed", range(2 * len(KINDS)))
+@pytest.mark.parametrize("seed", [*range(2 * len(KINDS)), 18, 27, 36])
 def test_states_give_what_their_elements_define(tessel, seed):
     text, expected = Case(seed).write()
     program = tessel.write(text)
@@ -156,3 +162,28 @@ def test_states_are_saved_with_the_job(tessel):
     assert events_in(tessel.directory / "events", "resumed")[-1]["iteration"] > 0
     assert (np.load(tessel.directory / "places.npy") == np.argsort(-x, axis=1, kind="stable")[:, 8]).all()
     assert (np.load(tessel.directory / "counts.npy") == np.bincount(np.minimum(x // 100, 9).ravel())).all()
+
+
+@pytest.mark.parametrize("region", ["0..700", "0..300, 0..3"])
+def test_a_state_that_is_stored_by_fields_is_exported_whole(tessel, region):
+    program = tessel.write(f"""
+        tunable steps = 120
+        region Cells = [{region}]
+        reduction tally(x: int) commutative {{
+          state {{ n: i32; total: f64; odd: i32; squares: int }}
+          accumulate {{ n += 1; total += x; odd += x % 2; squares += x * x }}
+          combine(right) {{ state += right }}
+        }}
+        var seen: [Cells] tally
+        iterate step in 0..steps {{ [c in Cells] seen += flatten(c, Cells) + step }}
+        print sum(result(seen))
+    """)
+    assert ".odd`" in tessel("explain", program).stdout
+    tessel("run", program, "-n", 2, "--simulate-machines", 2, "--job", "job")
+    tessel("export", "job", "seen", "--output", "saved")
+    seen = np.load(tessel.directory / "saved/seen.npy")
+    assert (steps := seen["n"].flat[0]) > 0
+    x = np.arange(seen.size).reshape(seen.shape)[..., None] + np.arange(steps)
+    assert seen.shape == ((700,) if region == "0..700" else (300, 3))
+    for field, terms in {"n": x**0, "total": x, "odd": x % 2, "squares": x * x}.items():
+        assert (seen[field] == terms.sum(axis=-1)).all()

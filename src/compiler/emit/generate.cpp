@@ -108,7 +108,8 @@ class PlanWriter {
     for (const Named& named : program_.scopes[pause.scope]) {
       const auto& [name, variable, components, is_changing] = named;
       const Type& type = variable ? writer_.type_of(*variable)
-                                  : program_.arrays[components.front().array].info.element;
+                                  : components.front().record.value_or(
+                                        program_.arrays[components.front().array].info.element);
       const auto slot = variable ? std::optional(writer_.slot(*variable)) : std::nullopt;
       epilogue.variables.push_back(
           {name, type, slot, components, is_changing || stores(moved, named)});

@@ -112,8 +112,12 @@ std::optional<std::size_t> maker_of(const loops::Code& code, const Expr& value) 
 std::optional<ElementUpdate> update_by(const Program& program, const loops::Code& code,
                                        std::size_t store) {
   const auto& [element, value] = *code[store].as<loops::Store>();
-  const auto call = maker_of(code, value);
+  auto call = maker_of(code, value);
   const auto* let = call ? code[*call].as<loops::Let>() : nullptr;
+  while (let != nullptr && let->value.op == Op::variable) {  // Another name for it.
+    call = maker_of(code, let->value);
+    let = call ? code[*call].as<loops::Let>() : nullptr;
+  }
   if (size_of(value.type) <= kFitsInRegisters || !let || let->value.op != Op::call ||
       is_recursive(program.source, tree::FunctionId(let->value.id)) ||
       std::ranges::count(let->value.operands, tree::Builtin::fetched, &Expr::builtin) > 0)

@@ -23,6 +23,8 @@ void StatementLowering::note_array(tree::ArrayId source) {
     const SplitArrays::Origin& origin = split_.components.at(source);
     component.places.push_back(origin.place);
     source = origin.whole;
+    if (origin.place.dimension == plan::Component::Place::kField)
+      component.record = source_.arrays[source].element;
   }
   const std::string& name = source_.arrays[source].name;
   if (!is_named(name)) return;

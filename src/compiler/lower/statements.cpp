@@ -8,6 +8,7 @@
 #include "compiler/lower/components.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/lower.h"
+#include "compiler/lower/record_fields.h"
 #include "compiler/lower/row_bounds.h"
 #include "compiler/lower/scalings.h"
 #include "compiler/lower/sibling_statements.h"
@@ -23,6 +24,7 @@ ir::Program lower(tree::Program program, const FileFormats& formats, const SizeC
   const std::set<tree::ArrayId> may_be_sparse =
       choose_storage(program, formats, sizes).may_be_sparse;
   SplitArrays split = split_into_components(program, may_be_sparse);
+  split_into_fields(program, may_be_sparse, split);
   gather_siblings(program, may_be_sparse);
   const std::size_t first_of_meshes = program.arrays.size();
   const MeshSteps mesh_steps = renumber_meshes(program, may_be_sparse);

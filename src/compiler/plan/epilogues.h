@@ -11,12 +11,14 @@ namespace tessel::plan {
 /// An array as it is stored: all of the program's array, or a component (lower/components.h).
 struct Component {
   struct Place {
+    static constexpr int kField = -1;  // As a dimension: the position is a field of the elements.
     int dimension = 0;
     std::int64_t position = 0, extent = 0;
   };
   ArrayId array;
   /// Inserting these dimensions, in this order, gives its place in the whole.
   std::vector<Place> places;
+  std::optional<Type> record;  // If the first place is a field: of what. It is not stored.
 };
 
 /// A variable as the program knows it. One of a function is called `function.name`.
