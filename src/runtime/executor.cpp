@@ -30,14 +30,6 @@ bool stores_no_array(const plan::Step& step) {
          std::holds_alternative<plan::Iteration>(step.action);
 }
 
-bool may_use_files(const plan::Step& step) {
-  return std::holds_alternative<plan::Measure>(step.action) ||
-         std::holds_alternative<plan::Ask>(step.action) ||
-         std::holds_alternative<plan::Read>(step.action) ||
-         std::holds_alternative<plan::Write>(step.action) ||
-         std::holds_alternative<plan::Members>(step.action);
-}
-
 }  // namespace
 
 Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instances) {

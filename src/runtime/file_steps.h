@@ -13,6 +13,7 @@ void resume_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::Input
 /// A recovery touches no shared path until the program needs a file, so it goes on while a file
 /// server hangs. This does what was put off, and comes before each step that may use a file.
 void return_to_files(Worker& worker);
+bool may_use_files(const plan::Step& step);
 
 void run_step(Worker& worker, const plan::Measure& measure);
 void run_step(Worker& worker, const plan::Read& read);

@@ -221,6 +221,14 @@ void resume_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::Input
   });
 }
 
+bool may_use_files(const plan::Step& step) {
+  return std::holds_alternative<plan::Measure>(step.action) ||
+         std::holds_alternative<plan::Ask>(step.action) ||
+         std::holds_alternative<plan::Read>(step.action) ||
+         std::holds_alternative<plan::Write>(step.action) ||
+         std::holds_alternative<plan::Members>(step.action);
+}
+
 void return_to_files(Worker& worker) {
   if (!worker.inputs.is_behind()) return;
   worker.inputs.catch_up();

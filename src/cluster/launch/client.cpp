@@ -39,7 +39,8 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job,
                            .payload = encoding::encode(job),
                            .hash = terms_hash(request),
                            .reception = {job.submitter.addresses, keeper},
-                           .is_tunable = job.is_tunable};
+                           .is_tunable = job.is_tunable,
+                           .may_shrink = request.allow_resize};
   if (job.is_tunable) terms.changes = life::changes_in(Ledger(request.job_folder).book());
   if (request.archive.empty() || !terms.saves) return terms;
   terms.archive = std::filesystem::absolute(request.archive) / ("job-" + job.name);

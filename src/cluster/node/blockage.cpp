@@ -27,7 +27,7 @@ void add_family(pid_t pid, std::vector<std::filesystem::path>& threads) {
 
 }  // namespace
 
-bool Blockage::has_idled(const std::vector<int>& chain, Idler& idler) {
+bool Blockage::has_idled(const std::vector<int>& chain, Idler& idler) const {
   constexpr long long kWorkNs = 20'000'000;  // Less is only some thread's polling.
   std::vector<std::filesystem::path> threads;
   add_family(chain.front(), threads);
@@ -41,7 +41,8 @@ bool Blockage::has_idled(const std::vector<int>& chain, Idler& idler) {
     Thread& thread = idler.family[folder] = known ? std::move(known.mapped()) : Thread();
     const long long ran_ns = running_time_ns(folder);
     long long since_ns = ran_ns - std::exchange(thread.ran_ns, ran_ns);
-    if (known && since_ns > 0 && thread.spin.may_spin(folder)) since_ns = 0;
+    if (known && since_ns > 0 && spins_ == Spins::count_as_sleep && thread.spin.may_spin(folder))
+      since_ns = 0;
     worked_ns += std::abs(since_ns);
     // A kernel that keeps no such times gives 0.
     if (id == chain.back()) is_idle = ran_ns > 0 && since_ns == 0;

@@ -15,11 +15,15 @@ namespace tessel::node {
 /// sleeps uninterruptibly, and uses no processor time.
 class Blockage {
  public:
+  /// A thread that computes can pass for one that spins for some looks, so a hasty watch ignores
+  /// those.
+  enum class Spins : std::uint8_t { count_as_sleep, count_as_work };
+  explicit Blockage(Spins spins = Spins::count_as_sleep) : spins_(spins) {}
+
   /// For how many looks in a row one thread of these processes, or of their children, has been so.
   int look(std::span<const int> pids);
   /// For how many looks in a row one of these processes has not woken at all, nor have its other
   /// threads and its children been at work. That is how a lock or a dead server's socket shows.
-  /// A thread that only spins counts as asleep.
   /// A process may name threads of which the last does its work. Its main thread and the others
   /// only serve that one.
   int look_for_idlers(std::span<const int> pids,
@@ -34,7 +38,8 @@ class Blockage {
     std::map<std::string, Thread> family;  // By a thread's folder in /proc.
     int looks = 0;
   };
-  static bool has_idled(const std::vector<int>& chain, Idler& idler);
+  bool has_idled(const std::vector<int>& chain, Idler& idler) const;
+  Spins spins_;
   std::map<int, Idler> idlers_;
 
   struct Sleeper {

@@ -95,18 +95,18 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
 
 void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
   const protocol::JobTerms& job = epoch_->job;
-  const int count = ranks().size();
+  const int count = ranks().size(), processes = epoch_->roster.processes;
   const bool simulated = setting_.options.simulated;
   epoch_->cores =
-      claim_cores({count, job.threads, simulated ? job.processes : 0, simulated ? rank_of(0) : 0});
-  epoch_->board = std::make_shared<Board>(count, job.processes, !epoch_->cores.cores.empty());
+      claim_cores({count, job.threads, simulated ? processes : 0, simulated ? rank_of(0) : 0});
+  epoch_->board = std::make_shared<Board>(count, processes, !epoch_->cores.cores.empty());
   Board& board = *epoch_->board;
   board.post_gate(begin.gate);
   board.post_reception(reception_);
   for (int index = 0; index < count; ++index) board.vitals(index).iteration = from.iteration;
 
   auto memory =
-      transport::SharedMemory::create(count, (simulated ? job.processes : count) * job.threads);
+      transport::SharedMemory::create(count, (simulated ? processes : count) * job.threads);
   epoch_->workers = std::make_unique<Supervisor>(
       loop_, zygote_,
       Zygote::Batch{.count = count,
@@ -286,7 +286,7 @@ void Crew::watch_workers() {
 void Crew::watch_for_stalls() {
   if (!epoch_->workers || epoch_->ticks % protocol::ticks::second != 0) return;
   epoch_->stalls = epoch_->stall_watch.look(
-      rank_of(0), {&epoch_->board->vitals(0), std::size_t(count())},
+      rank_of(0), {&epoch_->board->vitals(0), std::size_t(count())}, epoch_->workers->pids(),
       [this] { return encoding::decode<job::Job>(epoch_->job.payload).value().executable.plan; });
 }
 

@@ -83,7 +83,7 @@ class Crew final : public protocol::Crew {
     net::Wait coming_failure;
     std::uint64_t archive_reads = 0;  // At the last tick.
     int archive_silence = 0;
-    Blockage blockage;
+    Blockage blockage{Blockage::Spins::count_as_sleep};
     StallWatch stall_watch;
     std::vector<protocol::Stall> stalls;
     std::int64_t ticks = 0, iteration_at_look = 0;

@@ -31,6 +31,7 @@ void Accounts::include(const Accounts& other) {
 
 void Accounts::pass_a_second() {
   const double kept = std::exp2(-1 / kHalfLifeS);
+  false_alarms_ *= kept;
   for (auto& [machine, account] : accounts_) {
     for (double& slow_s : account.slow_by) slow_s *= kept;
     account.kills_s *= kept;
@@ -80,6 +81,12 @@ int Accounts::rank_of(const std::string& machine) const {
 
 bool Accounts::is_last_resort(const std::string& machine) const {
   return of(machine).total_s() >= recovery_s();
+}
+
+/// TCP sends a lost packet again after 0.2 s, and once more after 0.6 s.
+double Accounts::patience_s() const {
+  constexpr double kLeastS = 0.7, kMostS = 5;
+  return std::min(std::max(kLeastS, restart_s_ / 4) * std::exp2(false_alarms_), kMostS);
 }
 
 int Accounts::markup_for(const std::string& machine) const {

@@ -58,6 +58,11 @@ class Accounts {
   /// and the job needs that rack again to survive the loss of the next.
   bool is_last_resort(const std::string& machine) const;
 
+  /// How long a probe waits. It grows with the price of a recovery, and with each false alarm.
+  double patience_s() const;
+  /// A machine that was given up after a probe has proved to be alive.
+  void note_false_alarm() { ++false_alarms_; }
+
   /// The debt at which it is swapped out, if a swap takes `swap_s`.
   double price_for(const std::string& machine, double swap_s) const;
   /// It is being swapped out, and pays for that too.
@@ -65,7 +70,8 @@ class Accounts {
   /// The job computes, so it will now show whether a swap has helped.
   void note_computing() { is_swapping_ = false; }
 
-  TESSEL_FIELDS(accounts_, suspects_of_relapse_, restart_s_, markup_, since_swap_s_, is_swapping_)
+  TESSEL_FIELDS(accounts_, suspects_of_relapse_, restart_s_, false_alarms_, markup_, since_swap_s_,
+                is_swapping_)
 
  private:
   double recovery_s() const;
@@ -73,7 +79,7 @@ class Accounts {
 
   std::map<std::string, Account> accounts_;
   std::set<std::string> suspects_of_relapse_;  // They were charged soon after the last swap.
-  double restart_s_ = 0;
+  double restart_s_ = 0, false_alarms_ = 0;
   int markup_ = 1;
   int since_swap_s_ = 1 << 20;
   bool is_swapping_ = false;

@@ -341,6 +341,13 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
   for (const Candidate& one : Candidates(fit.all).first(fit.holders)) usable.push_back(one.profile);
   auto seating =
       seat_machines(job, now.epoch, usable, choice.sources, now.coordinator, now.last_resorts);
+  if (!seating && now.may_shrink && std::ssize(usable) >= 2) {
+    JobTerms smaller = job;
+    smaller.machines = std::ssize(usable);
+    smaller.processes = std::min(
+        job.processes, (job.processes + job.machines - 1) / job.machines * smaller.machines);
+    seating = seat_machines(smaller, now.epoch, usable, choice.sources, now.coordinator);
+  }
   if (!seating) {
     return Shortage{
         fmt::format("{}{} processes need {} machines and only {} can be used; add one with `tessel "

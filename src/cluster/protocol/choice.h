@@ -49,6 +49,8 @@ struct Circumstances {
   bool is_contested = false;
   /// A machine that is missing may have a save of which the client could not hear.
   bool has_missed_saves = false;
+  /// The job has had all its machines, and may do with fewer processes.
+  bool may_shrink = false;
   std::set<Peer> last_resorts;  // As in `Accounts`.
 };
 

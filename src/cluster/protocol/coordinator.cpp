@@ -37,6 +37,7 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
     last_loss_ = now_;
     pacer_.note_failure(0);
     accounts_.charge_loss(takeover.predecessor->machine);
+    hastily_dropped_.insert(takeover.predecessor->hastily_dropped);
     clients_.tell({Event::Kind::failed, iteration_, *takeover.predecessor->failure});
   }
   // Thousands of handshakes at once would all end together, seconds later, and leave no time for
@@ -132,6 +133,7 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   if (join.profile.resigned) accounts_.include(*join.profile.resigned);
   deafness_.is_ruled_out |= join.profile.resigned.has_value();
   deafness_.signs += deafness_.silenced.erase(peer);
+  if (hastily_dropped_.erase(peer) > 0) accounts_.note_false_alarm();
   followers_[peer] = {.profile = std::move(join.profile),
                       .joining = leader() || (occasion_ == Occasion::recovery && !pause_)};
   if (followers_[peer].profile.is_leaving) note_notice(followers_[peer]);
@@ -207,6 +209,7 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
   if (attach.archived) note_archive(*attach.archived);
   note(attach.memory);
   take_changes(attach.changes);
+  job_.may_shrink = attach.may_shrink;
   // Rank 0 must hear of it before any later save, from which on the client trusts its outputs.
   if (std::exchange(job_.reception, attach.reception) != attach.reception) heartbeat();
   clients_.attach(client, attach);
@@ -236,6 +239,8 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
     follower.reply = *reply;
   }
   follower.silence = 0;
+  follower.is_unanswered = false;
+  if (const auto* news = std::get_if<Unanswered>(&message)) return note_unanswered(news->silent);
   if (auto* lines = std::get_if<PrintedLines>(&message)) {
     if (leading() && leading()->crash) leading()->crash->idle_for = 0;
     // Late lines of an earlier epoch may be beyond the place of a change.
@@ -287,18 +292,7 @@ void Coordinator::tick() {
   ++archiving_.age;
   clients_.tick();
   if (now_ % ticks::second == 0) accounts_.pass_a_second();
-  std::vector<Peer> silent;
-  for (auto& [peer, follower] : followers_) {
-    if (++follower.silence >= ticks::silence) silent.push_back(peer);
-  }
-  for (const Peer& peer : silent) {
-    const bool ends_epoch = leader() && leader()->is_holder(peer);
-    drop(peer, "stopped answering");
-    if (!ends_epoch) continue;
-    deafness_.silenced.insert(peer);
-    resign_if_deaf();
-    pause_if_deaf();
-  }
+  watch_for_silence();
   if (now_ % ticks::heartbeat == 0) heartbeat();
   if (now_ % ticks::call == 0) invite_contacts();
   call_more(10);
@@ -322,7 +316,8 @@ Heartbeat Coordinator::make_heartbeat() const {
           .reception = job_.reception,
           .has_crash = phase && phase->crash,
           .is_stopping = stopping_since_ || last_notice_ || is_over(),
-          .needs = needs_};
+          .needs = needs_,
+          .patience = patience_of_probes()};
 }
 
 void Coordinator::heartbeat() {

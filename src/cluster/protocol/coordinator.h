@@ -31,6 +31,7 @@ namespace tessel::protocol {
 struct Predecessor {
   std::optional<std::string> failure;  // Nothing if it resigned.
   std::string machine;
+  Peer hastily_dropped;  // Itself, if it was given up after a probe.
 };
 
 /// What a node brings along when it starts to coordinate.
@@ -180,6 +181,7 @@ class Coordinator {
   struct Follower {
     NodeProfile profile;
     int silence = 0;
+    bool is_unanswered = false;  // Another machine cannot reach it either.
     HeartbeatReply reply;
     Ticks last_reading = 0;   // Of its health, which it sends even if it hears nothing.
     bool joining = false;     // It may not be counted on until a new epoch has saved.
@@ -213,6 +215,12 @@ class Coordinator {
   Heartbeat make_heartbeat() const;
   void invite_contacts();
   void call_more(int count);
+
+  // silence.cpp
+  int patience_of_probes() const;
+  void watch_for_silence();
+  std::set<Peer> lookouts_for(const Peer& silent) const;
+  void note_unanswered(const Peer& silent);
 
   // preparing.cpp
   void prepare_anew();  // From another phase.
@@ -294,6 +302,7 @@ class Coordinator {
 
   // swapping.cpp
   void watch_for_hangs(Leading& phase);
+  void watch_for_a_sleeper(Leading& phase);
   void keep_accounts(Leading& phase);
   std::optional<Slowness> judge(const Baseline& baseline, const Follower& follower) const;
   /// Enters its latest reading in its account. Returns whether that was a charge.
@@ -341,6 +350,8 @@ class Coordinator {
   Trials trials_;
   std::set<std::pair<std::string, Resource>> named_stragglers_;
   Deafness deafness_;
+  std::set<Peer> hastily_dropped_;  // After a probe.
+  std::set<std::string> lines_slept_on_;
   std::optional<Ticks> last_loss_;        // Of a machine.
   bool had_caveat_ = false;               // The last epoch had both copies in one domain.
   std::optional<Ticks> last_start_took_;  // In the last epoch that completed an iteration.

@@ -105,9 +105,9 @@ void Leader::introduce(std::vector<WorkerContact> workers) {
     introduce.listings.push_back({number, roster().seats.at(number)});
     introduce.listings.back().addresses.resize(roster().ranks_of(number).size());
   }
-  pids_.resize(job_.processes);
+  pids_.resize(roster().processes);
   for (WorkerContact& worker : workers) {
-    if (worker.rank < 0 || worker.rank >= job_.processes) continue;
+    if (worker.rank < 0 || worker.rank >= roster().processes) continue;
     int seat = roster().seat_with(worker.rank), index = worker.rank - roster().ranks_of(seat).begin;
     introduce.listings[seat].addresses[index] = std::move(worker.address);
     pids_[worker.rank] = worker.pid;
@@ -215,9 +215,9 @@ void Leader::announce(const Needs& needs) {
 void Leader::announce_computing() {
   if (std::exchange(computing_, true)) return;
   int machines = std::min(roster().holders, job_.machines);
-  clients_.tell({Event::Kind::started, origin().iteration, {}, job_.processes, machines});
+  clients_.tell({Event::Kind::started, origin().iteration, {}, roster().processes, machines});
   if (!choice_.resumes) return;
-  clients_.tell({Event::Kind::resumed, origin().iteration, {}, job_.processes, machines});
+  clients_.tell({Event::Kind::resumed, origin().iteration, {}, roster().processes, machines});
 }
 
 void Leader::stop() {

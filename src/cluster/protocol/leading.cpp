@@ -14,6 +14,12 @@ void Coordinator::lead(Choice choice) {
   iteration_ = std::min(iteration_, from);
   had_caveat_ = !choice.caveat.empty();
   if (had_caveat_) clients_.tell({Event::Kind::notice, 0, last_caveat_ = choice.caveat});
+  if (choice.roster.processes < job_.processes) {
+    clients_.tell({Event::Kind::notice, from,
+                   fmt::format("no spare is left, so the job goes on with {} of its {} processes "
+                               "until machines return",
+                               choice.roster.processes, job_.processes)});
+  }
   if (last_caveat_.empty()) warn_of_earlier_copies(choice);
   // If that one proves to be damaged, the consent covers it too.
   if (consent_.named) consent_.named = std::max(*consent_.named, from);
@@ -90,6 +96,7 @@ void Coordinator::tick(Leading& phase) {
   if (leading() && phase.ailment) return fail_if_copies_are_kept(phase);
   if (leading() && !awaits_client) watch_for_stall(phase);
   if (leading() && now_ % ticks::second == 0) watch_for_hangs(phase);
+  if (leading() && now_ % ticks::reckoning == 0) watch_for_a_sleeper(phase);
   if (leading() && now_ % ticks::reckoning == 0) keep_accounts(phase);
   if (leading()) watch_spares(phase);
 }
@@ -199,7 +206,7 @@ void Coordinator::watch_for_stall(Leading& phase) {
 void Coordinator::note_wait(Waits& waits, const Peer& waiter, const std::vector<int>& ranks) const {
   const int seat = leader()->seat_of(waiter);
   for (int rank : ranks) {
-    if (rank < 0 || rank >= job_.processes) continue;
+    if (rank < 0 || rank >= leader()->roster().processes) continue;
     if (int owner = leader()->roster().seat_with(rank); owner != seat) waits[seat].insert(owner);
   }
 }

@@ -38,10 +38,19 @@ void Machine::receive(const Peer& from, Message message) {
   if (auto* locate = std::get_if<Locate>(&message)) return member_.hear(from, *locate);
   if (auto* invitation = std::get_if<Invitation>(&message)) return answer(from, *invitation);
   if (auto* ping = std::get_if<Ping>(&message)) {
+    lookout_.hear_from(from);
     if (ping->answer) return member_.answered_ping(from);
     return world_.messenger.send(from, Ping{true, ping->sent_ns});
   }
+  if (auto* probe = std::get_if<Probe>(&message)) return lookout_.begin(from, *probe);
+  if (auto* news = std::get_if<Unanswered>(&message); news && !coordinator_) {
+    if (news->silent != followed_.coordinator || !is_coordinator_overdue()) return;
+    lose_coordinator("stopped answering");
+    predecessor_->hastily_dropped = news->silent;
+    return;
+  }
   if (is<Underway>(message)) {
+    lookout_.hear_from(from);
     member_.answered_ping(from);
     if (from == followed_.coordinator) silence_ = 0;
   }
@@ -87,7 +96,7 @@ void Machine::answer(const Peer& from, const Invitation& invitation) {
   if (from == followed_.coordinator && joining_) return;
   // Otherwise its own coordinator calls only if it has given this node up.
   if (from == followed_.coordinator || followed_.coordinator.empty() ||
-      invitation.claim > followed_) {
+      invitation.claim > followed_ || (is_coordinator_overdue() && is_heir(from))) {
     return follow(invitation.claim);
   }
   if (coordinator_) {
@@ -157,6 +166,30 @@ void Machine::lost(const Peer& peer) {
   ended_ = coordinator_->ended();
 }
 
+bool Machine::is_coordinator_overdue() const {
+  const int patience = last_heartbeat_.patience;
+  return !coordinator_ && followed_.working && patience > 0 && silence_ >= patience;
+}
+
+bool Machine::is_heir(const Peer& peer) const {
+  const Roster& roster = member_.roster();
+  const std::optional<int> seat = roster.seat_of(peer);
+  return seat && roster.seats.contains(0) && std::ranges::count(roster.heirs(), *seat) > 0;
+}
+
+void Machine::ask_lookouts() {
+  if (!followed_.working || last_heartbeat_.patience == 0 || !is_heir(profile_.peer)) return;
+  const Roster& roster = member_.roster();
+  std::set<Peer> holders, spares;
+  for (const int seat : roster.acquaintances_of(member_.seat())) {
+    const Peer& peer = roster.seats.at(seat).peer;
+    if (peer != profile_.peer && peer != followed_.coordinator)
+      (roster.is_spare(seat) ? spares : holders).insert(peer);
+  }
+  for (const Peer& lookout : holders.empty() ? spares : holders)
+    world_.messenger.send(lookout, Probe{followed_.coordinator, last_heartbeat_.patience});
+}
+
 void Machine::lose_coordinator(const std::string& why) {
   std::optional<int> old = member_.roster().seat_of(followed_.coordinator);
   const std::string name = old ? member_.roster().seats.at(*old).name : "";
@@ -192,6 +225,7 @@ void Machine::note_sleep() {
 void Machine::tick() {
   if (ended_) return;
   member_.tick();
+  lookout_.tick(member_.iteration());
   if (profile_.is_leaving && has_served_its_notice()) {
     member_.leave();
     ended_ = Outcome{ExitStatus::try_later};
@@ -202,6 +236,7 @@ void Machine::tick() {
   } else if (!followed_.coordinator.empty()) {
     if (++silence_ >= ticks::silence) return lose_coordinator("stopped answering");
     if (silence_ >= ticks::second && silence_ % ticks::call == 0) member_.tell_health();
+    if (silence_ % ticks::overdue == 0) ask_lookouts();
   } else if (alone_for_ > patience_s_ * ticks::second) {
     ended_ = Outcome{ExitStatus::try_later,
                      fmt::format("nothing was heard of the job for {} s", patience_s_)};

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/protocol/coordinator.h"
+#include "cluster/protocol/lookout.h"
 #include "cluster/protocol/member.h"
 
 namespace tessel::protocol {
@@ -51,6 +52,10 @@ class Machine {
   void hear(const Heartbeat& heartbeat);
   void take_hint(const Peer& from, const Redirect& hint);
   void redirect(const Peer& asker);
+  /// Whether the epoch's heirs may give its coordinator up, if a lookout agrees.
+  bool is_coordinator_overdue() const;
+  bool is_heir(const Peer& peer) const;
+  void ask_lookouts();
   void lose_coordinator(const std::string& why);
   void await_successor(Predecessor predecessor);
   void resign();
@@ -65,6 +70,7 @@ class Machine {
   StoreId last_named_;  // Of the names that it gives to new stores when it coordinates.
   std::int64_t patience_s_;
   Member member_;
+  Lookout lookout_{world_.messenger};
   std::unique_ptr<Coordinator> coordinator_;
   std::optional<Outcome> ended_;
   std::optional<UnheardStop> earlier_stop_;

@@ -26,6 +26,8 @@ class Member {
   int seat() const { return seat_; }
   /// The last iteration that it has heard is saved. That from which an epoch begins may not be.
   Witness saved() const;
+  /// That its workers have completed, or 0.
+  std::int64_t iteration() const { return phase_ == Phase::seated ? world_.crew.iteration() : 0; }
   bool has_begun() const { return has_begun_; }
 
   // From the coordinator that the node follows.

@@ -97,9 +97,10 @@ struct Heartbeat {
   Needs needs;
   std::vector<double> failures_s;  // For the heirs, from `Pacer::failures`.
   Accounts accounts;               // Likewise.
+  int patience = 0;                // As in `Probe`, or 0 if no machine is to be given up so.
   TESSEL_FIELDS(claim, iteration, saved, logged_lines, printed_lines, probe, computing, followers,
                 newcomers, archiving, muster, reception, has_crash, is_stopping, needs, failures_s,
-                accounts)
+                accounts, patience)
 };
 /// A node's answer to a heartbeat.
 struct HeartbeatReply {
@@ -127,6 +128,17 @@ struct Ping {
   bool answer = false;
   std::int64_t sent_ns = 0;  // If the node is timing the round trip. The protocol has no clock.
   TESSEL_FIELDS(answer, sent_ns)
+};
+/// The sender has not heard from a machine. Send that a `Ping`.
+struct Probe {
+  Peer silent;
+  int patience = 0;  // In ticks.
+  TESSEL_FIELDS(silent, patience)
+};
+/// The answer to a `Probe`, if the `Ping` got none and no iteration ended meanwhile.
+struct Unanswered {
+  Peer silent;
+  TESSEL_FIELDS(silent)
 };
 /// The sender's `Ping` took so long. The receiver's gauges count it too.
 struct RoundTrip {
@@ -370,7 +382,8 @@ struct Attach {
   std::uint64_t serial = 0;
   Recipient reception;  // As in `JobTerms`.
   job::Changes changes;
-  TESSEL_FIELDS(memory, logged_lines, consent, archived, serial, reception, changes)
+  bool may_shrink = false;  // As in `JobTerms`.
+  TESSEL_FIELDS(memory, logged_lines, consent, archived, serial, reception, changes, may_shrink)
 };
 /// From here on the client misses no line. It may have missed some while it followed another.
 struct Attached {
@@ -421,7 +434,7 @@ using Message =
                  Ping, Prepare, Promise, Order, Locate, Report, Fault, PrintedLines, Finished, Halt,
                  Halted, End, Attach, Attached, Logged, RequestVote, Memory, Event, EndHeard, Stop,
                  StatusRequest, Status, Underway, Leaving, RoundTrip, StoreRequest, StoreListing,
-                 ArchiveRequest, ArchiveReply>;
+                 ArchiveRequest, ArchiveReply, Probe, Unanswered>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

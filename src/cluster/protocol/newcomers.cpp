@@ -3,7 +3,8 @@
 // Such a newcomer can take a lost machine's ranks, but it does not vote, and the holders were
 // paired without it. Mostly that does no harm, and the workers are left alone. If the epoch would
 // not survive the loss of a domain or a third of the machines that are there now, and a new one
-// would, that is begun after the next save. tests/model/domains.pml checks this rule.
+// would, that is begun after the next save. tests/model/domains.pml checks this rule. So it is
+// if the job has shrunk.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -37,8 +38,9 @@ void Coordinator::review_newcomers(Leading& phase) {
     if (is_able && kernels.insert(follower.profile.kernel).second)
       newcomers.push_back(&follower.profile);
   }
+  const bool has_shrunk = roster.processes < job_.processes;
   if (!job_.saves || newcomers.empty() ||
-      !is_safer_with(newcomers, holders, partners, spares, machines_needed(job_)))
+      !(has_shrunk || is_safer_with(newcomers, holders, partners, spares, machines_needed(job_))))
     return phase.reseating.reset();
   for (const NodeProfile* newcomer : newcomers) followers_.at(newcomer->peer).joining = true;
   if (!phase.reseating) phase.reseating = {.due = now_ + delay_of_reseating(phase)};
@@ -63,10 +65,13 @@ void Coordinator::admit_newcomers(Leading& phase) {
   }
   if (saved == phase.reseating->last_save) return;
 
-  clients_.tell({Event::Kind::notice, saved.iteration,
-                 fmt::format("restarting the workers at iteration {}, so that the machines that "
-                             "have joined can vote and keep copies",
-                             saved.iteration)});
+  clients_.tell(
+      {Event::Kind::notice, saved.iteration,
+       fmt::format(
+           "restarting the workers at iteration {}, so that the machines that "
+           "have joined can {}",
+           saved.iteration,
+           phase.leader.roster().processes < job_.processes ? "work" : "vote and keep copies")});
   ++reseatings_in_a_row_;
   last_reseating_ = now_;
   prepare_anew();

@@ -124,8 +124,9 @@ struct Stall {
   std::string line;
   int seconds = 0;
   bool waits = false;  // For other workers, or for a save.
+  int asleep_s = 0;    // For how long one of them has not woken, unless the line may use a file.
   bool operator==(const Stall&) const = default;
-  TESSEL_FIELDS(first_rank, end_rank, line, seconds, waits)
+  TESSEL_FIELDS(first_rank, end_rank, line, seconds, waits, asleep_s)
 };
 
 struct Status {

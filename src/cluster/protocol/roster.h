@@ -51,13 +51,14 @@ struct JobTerms {
   Recipient reception;      // The latest client's.
   bool is_tunable = false;  // As in job::Job.
   job::Changes changes;
+  bool may_shrink = false;  // Rather than pause for want of machines, it uses fewer processes.
 
   bool has_archived(const CheckpointId& checkpoint) const;
   /// The archived checkpoint of this iteration, if there is one.
   std::optional<CheckpointId> archived_at(std::int64_t iteration) const;
   TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive,
                 save_period_s, archive_period_s, archived, fan_out, iterations, payload, hash,
-                reception, is_tunable, changes)
+                reception, is_tunable, changes, may_shrink)
 };
 
 /// How a node introduces itself.

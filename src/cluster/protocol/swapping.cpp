@@ -43,6 +43,34 @@ void Coordinator::watch_for_hangs(Leading& phase) {
         {Event::Kind::notice, iteration_, what + "; no spare can help, so the job waits"});
 }
 
+/// One worker that sleeps through hundreds of usual iterations, while all the others wait for it,
+/// is not waited for so long. If that recurs on the same line, it is the program's way.
+void Coordinator::watch_for_a_sleeper(Leading& phase) {
+  constexpr double kIterations = 200, kLeastS = 8;
+  constexpr int kBeforeItIsWatchedS = 3;
+  const double iteration_s = phase.leader.pace().iteration_s;
+  if (phase.stopping || !job_.saves || job_.processes == 1 || iteration_s == 0) return;
+  Follower* sleeper = nullptr;
+  const Stall* nap = nullptr;
+  for (auto& [peer, follower] : followers_) {
+    if (!phase.leader.is_holder(peer) || follower.reply.idle) continue;
+    if (std::exchange(sleeper, &follower) || follower.reply.epoch != epoch_) return;
+    for (const Stall& stall : follower.reply.stalls) {
+      if (!stall.waits && (std::exchange(nap, &stall) || stall.end_rank > stall.first_rank + 1))
+        return;
+    }
+  }
+  if (!nap || nap->asleep_s + kBeforeItIsWatchedS < std::max(kLeastS, kIterations * iteration_s) ||
+      !can_do_without(*sleeper, 1) || !lines_slept_on_.insert(nap->line).second)
+    return;
+  const std::string& name = sleeper->profile.name;
+  const std::string what =
+      fmt::format("worker {} has slept for {} s{} while all the others waited", nap->first_rank,
+                  nap->seconds, nap->line.empty() ? "" : " at " + nap->line);
+  accounts_.charge(name, {Resource::processor, 0, what}, nap->seconds);
+  end_epoch(fmt::format("on machine {}, {}", name, what));
+}
+
 void Coordinator::keep_accounts(Leading& phase) {
   constexpr std::size_t kReckoningsOfRate = 6;
   if (phase.stopping) return;

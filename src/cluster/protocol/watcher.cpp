@@ -150,7 +150,7 @@ void Watcher::attach() {
                   Attach{diary_.latest(), logged_lines_,
                          look_.is_wanted || look_.is_under_way ? Consent{} : consent_,
                          look_.is_known ? std::optional(job_.archived) : std::nullopt,
-                         ++attachments_, job_.reception, job_.changes});
+                         ++attachments_, job_.reception, job_.changes, job_.may_shrink});
   if (stopping_for_) messenger_.send(followed_.coordinator, Stop{});
 }
 

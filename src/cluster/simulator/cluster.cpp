@@ -196,7 +196,7 @@ Cluster::Cluster(Clock& clock, const Shape& shape, std::ostream* trace)
     : clock(clock),
       shape(shape),
       network(clock, shape.network_latency),
-      referee(shape.program, shape.job.processes),
+      referee(shape.program, shape.job.processes, shape.job.may_shrink ? 1 : shape.job.processes),
       workshop{clock, network, referee, shape.program, shape.iteration_time},
       trace_(trace) {
   network.tap = std::bind_front(&Cluster::observe, this);

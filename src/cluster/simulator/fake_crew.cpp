@@ -155,6 +155,13 @@ int FakeCrew::blocked_s() {
   return epoch_->blocked_since ? (workshop_.clock.now() - *epoch_->blocked_since) / 1s : 0;
 }
 
+std::vector<protocol::Stall> FakeCrew::stalls() {
+  const int rank = epoch_->roster.ranks_of(epoch_->seat).begin, seconds = blocked_s();
+  if (seconds < 3) return {};
+  return {
+      {rank, rank + 1, "the print", seconds, false, workshop_.hangs_use_files ? 0 : seconds - 3}};
+}
+
 std::optional<int> FakeCrew::rank_cut_off() const {
   if (workshop_.data_cuts.empty() || !epoch_->started) return std::nullopt;
   for (int seat = 0; seat < epoch_->roster.holders; ++seat) {

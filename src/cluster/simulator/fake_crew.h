@@ -23,14 +23,15 @@ struct Workshop {
   std::set<int> small;                      // Hosts that say that they lack the room for a share.
   std::set<int> unable;                     // Hosts whose workers cannot load, as without an input.
   bool makes_interim_saves = false;
-  bool has_wild_pace = false;  // Saves are said to cost anything, so that all intervals are tried.
-  std::set<int> sick;          // Hosts whose workers crash soon after they start.
-  std::set<int> stuttering;    // Hosts that stand still most of the time.
-  std::map<int, Time> hangs;   // On these hosts, each write of an output takes so long.
-  std::set<int> lossy;         // Hosts whose gauges count lost packets.
-  std::set<int> sluggish;      // Hosts whose workers take twice as long, which no gauge shows.
-  std::set<int> heavy;         // Tiles that take twice as long on any host.
-  std::set<int> crowded;       // Hosts on which other programs take half of the processors.
+  bool has_wild_pace = false;   // Saves are said to cost anything, so that all intervals are tried.
+  std::set<int> sick;           // Hosts whose workers crash soon after they start.
+  std::set<int> stuttering;     // Hosts that stand still most of the time.
+  std::map<int, Time> hangs;    // On these hosts, each write of an output takes so long.
+  bool hangs_use_files = true;  // Otherwise they are calls of C.
+  std::set<int> lossy;          // Hosts whose gauges count lost packets.
+  std::set<int> sluggish;       // Hosts whose workers take twice as long, which no gauge shows.
+  std::set<int> heavy;          // Tiles that take twice as long on any host.
+  std::set<int> crowded;        // Hosts on which other programs take half of the processors.
   /// The hash of the job's input as it is now, or 0 if it has none. Its lines then end in "@HASH".
   std::uint64_t input = 0;
   std::vector<std::int64_t> tuned;  // As in the image with which the job has finished.
@@ -69,6 +70,7 @@ class FakeCrew final : public protocol::Crew {
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
   int blocked_s() override;
+  std::vector<protocol::Stall> stalls() override;
   bool lacks_copies() override { return !epoch_->removed.empty(); }
   std::optional<protocol::Health> health() override;
 

@@ -30,7 +30,8 @@ std::uint64_t Program::step(std::vector<std::uint64_t>& values) {
   return total;
 }
 
-Referee::Referee(Program program, int processes) : program_(program), processes_(processes) {
+Referee::Referee(Program program, int processes, int least_processes)
+    : program_(program), processes_(processes), least_processes_(least_processes) {
   std::vector<std::uint64_t> values = program.start();
   for (std::int64_t iteration = 1; iteration <= program.iterations; ++iteration) {
     std::uint64_t total = Program::step(values);
@@ -44,7 +45,8 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::span<const Parti
   int workers = 0;
   for (const auto& [number, seat] : adopt.roster.seats)
     workers += adopt.roster.ranks_of(number).size();
-  require(workers == processes_, "an epoch has {} of the {} processes", workers, processes_);
+  require(least_processes_ <= workers && workers <= processes_,
+          "an epoch has {} of the {} processes", workers, processes_);
 
   EpochFacts& epoch = epochs_[adopt.roster.epoch];
   for (const Participant& holder : seats.first(adopt.roster.holders))
@@ -212,7 +214,8 @@ void Referee::told(const protocol::Event& event, const protocol::Memory& synced)
     if (std::exchange(may_go_back_, false)) told_saved_ = std::min(told_saved_, event.iteration);
     require(event.iteration >= told_saved_, "a client saw {} saved and then {} resumed",
             told_saved_, event.iteration);
-    require(event.processes == processes_, "the job resumed with {} processes", event.processes);
+    require(least_processes_ <= event.processes && event.processes <= processes_,
+            "the job resumed with {} processes", event.processes);
   } else if (event.kind == Kind::straggler) {
     require(slowed_.contains(event.machine), "{} was named, and it was never slow", event.machine);
   } else if (event.kind == Kind::failed) {

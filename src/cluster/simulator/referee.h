@@ -37,7 +37,8 @@ struct Program {
 /// nothing on the protocol's word, and shares none of its constants.
 class Referee {
  public:
-  Referee(Program program, int processes);
+  /// The user has allowed as few as `least_processes`.
+  Referee(Program program, int processes, int least_processes);
 
   /// The truth about a machine that has a seat.
   struct Participant {
@@ -112,7 +113,7 @@ class Referee {
   void require_two_copies(const CheckpointId& checkpoint, const char* deed) const;
 
   Program program_;
-  int processes_;
+  int processes_, least_processes_;
   std::string answer_;
   std::vector<std::string> lines_;
 

@@ -139,7 +139,8 @@ void add_checkpoints(CLI::App& command, RunOptions& run) {
   // Resumes on the machines that are left, with the same bits, instead of waiting for more; the
   // time saved was not measured. Off, since a job must never shrink unasked. Turn it on when the
   // old number of processes is not to be had. See journal/recovery-protocol.md.
-  command.add_flag("--allow-resize", request.allow_resize, "Resume with another -n");
+  command.add_flag("--allow-resize", request.allow_resize,
+                   "Resume with another -n, and go on with fewer if no spare is left");
   // Ends a pause for a checkpoint that no machine within reach has; there is no gain to measure.
   // Off, since it gives up work that was called saved. Turn it on only when the machines that the
   // pause names will not come back. See journal/checking-the-promises.md.

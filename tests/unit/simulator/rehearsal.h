@@ -15,13 +15,14 @@ class Rehearsal {
  public:
   /// `domains` has a letter for each host, or is empty.
   Rehearsal(int machines, int spares, std::string_view domains = "", std::uint64_t seed = 1,
-            std::int64_t iterations = 50'000, int more_processes = 0)
+            std::int64_t iterations = 50'000, int more_processes = 0, bool may_shrink = false)
       : clock(seed),
         shape{{.processes = machines + more_processes,
                .tiles = machines + more_processes,
                .machines = machines,
                .spares = spares,
-               .iterations = iterations},
+               .iterations = iterations,
+               .may_shrink = may_shrink},
               {machines + more_processes, iterations},
               1ms,
               1ms,

@@ -40,7 +40,9 @@ void linger(transport::Endpoint& endpoint, Board::Vitals& vitals,
 
 void run_worker(WorkerStart start) {
   WorkerOrder order = encoding::decode<WorkerOrder>(std::exchange(start.order, {})).value();
-  const auto job = encoding::decode<job::Job>(std::exchange(order.job, {})).value();
+  auto job = encoding::decode<job::Job>(std::exchange(order.job, {})).value();
+  job.processes = 0;  // An epoch may have fewer than were asked for.
+  for (const protocol::Roster::Row& row : order.rows) job.processes += row.seats * row.workers;
   files::Temporary::mark_all(order.draft_mark);
   const int rank = order.first_rank + start.index;
   Board board(std::move(start.shared[0]), order.workers, job.processes);
