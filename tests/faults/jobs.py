@@ -208,7 +208,7 @@ class Job:
         whole = [at for at, epoch, _ in copies if all(copies[at, epoch, tile] >= 2 for tile in tiles)]
         assert max(whole, default=-1) >= saved
 
-    def finish(self, may_pause=False, goes_back=False):
+    def finish(self, may_pause=False, goes_back=False, may_shrink=False):
         """Lets the job run to its end, and checks every promise against the record."""
         self.hurry()
         result = self.client.wait()
@@ -217,7 +217,7 @@ class Job:
         assert self.program.printed.endswith(result.stdout)
         assert may_pause or not self.events("paused")
         if not goes_back:
-            self._check_events()
+            self._check_events(may_shrink)
             self._check_trace()
         for name in self.living():
             self.thaw(name)
@@ -231,7 +231,7 @@ class Job:
         """Of the job's processes. Namespaces are held open by `sleep`."""
         wait_until(lambda: set(self.tessel.processes().values()) <= {"sleep"}, "the job's processes to leave")
 
-    def _check_events(self):
+    def _check_events(self, may_shrink=False):
         saved, processes = 0, None
         for event in self.events():
             if event["event"] == "started":
@@ -242,7 +242,7 @@ class Job:
             elif event["event"] == "failed":
                 assert event["iteration"] <= saved + MOST_LOST
             elif event["event"] == "resumed":
-                assert event["iteration"] >= saved and event["processes"] == processes
+                assert event["iteration"] >= saved and (may_shrink or event["processes"] == processes)
 
     def _check_trace(self):
         """No worker starts more than 50 iterations behind the furthest that any had done."""

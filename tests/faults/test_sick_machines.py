@@ -125,3 +125,32 @@ def test_a_mount_that_has_gone_is_waited_for(tessel, namespaces):
     subprocess.run([*job.prefix, "umount", job.share], check=True)
     job.finish()
     assert not job.events("resumed")
+
+
+def test_a_lone_sleeping_worker_is_replaced_once(tessel):
+    nap = library(tessel, "nap.so", """
+#include <stdio.h>
+#include <unistd.h>
+long nap(long step, long index) {
+  if (step == 100 && index == 0) sleep(20);
+  return usleep(2000);
+}""")
+    program = tessel.write(f"""extern fn nap(step: int, index: int) -> int from "{nap}"
+var a: [0..3] int
+iterate k in 0..120 {{ [i in 0..3] a += nap(k, i) + 1 + sum(a) % 2 }}
+print sum(a)""")
+    tessel("run", program, "-n", 3, "--simulate-machines", 3, "--spares", 2, "--allow-memory-scratch", "--events", "events")
+    (failure,) = events_in(tessel.directory / "events", "failed")
+    assert "worker 0 has slept" in failure["what"]
+
+
+def test_a_job_without_a_spare_shrinks_if_it_may_and_grows_back(job):
+    job.start(machines=3, spares=0, processes=6, options=["--allow-resize"])
+    victim = job.followers()[0]
+    job.kill(victim)
+    assert job.wait_for("resumed")["processes"] == 4
+    job.wait_for("saved")
+    assert "4 of its 6 processes" in job.client.stderr
+    job.start_node(victim)
+    assert job.wait_for("resumed")["processes"] == 6
+    job.finish(may_shrink=True)

@@ -103,8 +103,9 @@ class LocalRun {
     if (has_point()) keep_build();
     // Until it is synced, the log is kept in memory too.
     waits_.push_back(loop_.every(10s, [this] { writer_.settle_log(); }));
-    waits_.push_back(loop_.every(1s, [this, watch = node::StallWatch()]() mutable {
-      writer_.stalls(watch.look(0, activities_.all(), [this] { return job_.executable.plan; }));
+    waits_.push_back(loop_.every(1s, [this, watch = std::make_shared<node::StallWatch>()] {
+      writer_.stalls(
+          watch->look(0, activities_.all(), {}, [this] { return job_.executable.plan; }));
     }));
     waits_.push_back(
         loop_.every(1s, [this] { writer_.running_at(activities_.all()[0].whereabouts.spot); }));

@@ -28,7 +28,7 @@ std::vector<protocol::Stall> StallWatch::look(int first_rank,
     const int rank = first_rank + index;
     protocol::Stall stall{rank, rank + 1, lines_.at(at.step), seen.seconds,
                           workers[index].is_waiting()};
-    if (!stall.waits && !uses_files_.at(at.step)) may_sleep.push_back(pids[index]);
+    if (!pids.empty() && !stall.waits && !uses_files_.at(at.step)) may_sleep.push_back(pids[index]);
     if (!stalls.empty() && stalls.back().end_rank == rank && stalls.back().line == stall.line &&
         stalls.back().waits == stall.waits)
       ++stalls.back().end_rank;

@@ -13,7 +13,8 @@ namespace tessel::node {
 class StallWatch {
  public:
   /// To be called each second, with the same workers in the order of their ranks. `plan` gives the
-  /// job's, encoded, and is called only once, when the first is stalled.
+  /// job's, encoded, and is called only once, when the first is stalled. Without their `pids`, no
+  /// sleep is seen.
   std::vector<protocol::Stall> look(int first_rank, std::span<const Board::Vitals> workers,
                                     std::span<const int> pids,
                                     const std::function<std::string()>& plan);

@@ -126,6 +126,9 @@ void Coordinator::receive(const Peer& from, Message message) {
 }
 
 void Coordinator::enrol(const Peer& peer, Join join) {
+  // Either the coordinator has given the machine up in vain, or the machine the coordinator.
+  if (hastily_dropped_.erase(peer) > 0 || (leader() && leader()->is_holder(peer)))
+    accounts_.note_false_alarm();
   drop(peer, "lost touch with the coordinator");
   call_more(1);
   contacts_.insert(peer);
@@ -133,7 +136,6 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   if (join.profile.resigned) accounts_.include(*join.profile.resigned);
   deafness_.is_ruled_out |= join.profile.resigned.has_value();
   deafness_.signs += deafness_.silenced.erase(peer);
-  if (hastily_dropped_.erase(peer) > 0) accounts_.note_false_alarm();
   followers_[peer] = {.profile = std::move(join.profile),
                       .joining = leader() || (occasion_ == Occasion::recovery && !pause_)};
   if (followers_[peer].profile.is_leaving) note_notice(followers_[peer]);
@@ -274,7 +276,7 @@ void Coordinator::lost(const Peer& peer) {
 void Coordinator::drop(const Peer& peer, const std::string& why) {
   auto gone = followers_.extract(peer);
   if (gone.empty()) return;
-  if (gone.mapped().silence >= ticks::recent)
+  if (gone.mapped().silence >= ticks::recent || gone.mapped().is_unanswered)
     name_if_lossy(gone.mapped(), "It has now fallen silent");
   last_loss_ = now_;
   if (leader() && leader()->is_holder(peer)) accounts_.charge_loss(gone.mapped().profile.name);

@@ -14,16 +14,15 @@ void freeze_for(Rehearsal& job, int host, Time duration) {
   job.cluster.hosts[host].node->thaw();
 }
 
-TEST(Silence, AnyMachineThatLosesPowerIsReplacedWithinTwoAndAHalfSeconds) {
+TEST(Silence, AnyMachineThatLosesPowerIsGivenUpInAboutASecond) {
   for (int machines : {2, 3, 6}) {
     for (int seed = 0; seed < 2 * machines; ++seed) {
       SCOPED_TRACE(testing::Message() << machines << " machines, seed " << seed);
       Rehearsal job(machines, 2, "", seed);
       ASSERT_TRUE(job.await(Kind::saved));
       job.cluster.hosts[job.cluster.holders()[seed % machines]].node->kill(true);
-      const Time began = job.clock.now();
-      ASSERT_TRUE(job.await(Kind::resumed));
-      EXPECT_LT(job.clock.now() - began, 2500ms);
+      EXPECT_TRUE(job.await(Kind::failed, 1700ms));
+      EXPECT_TRUE(job.await(Kind::resumed, 2s));
       EXPECT_EQ(job.cluster.events[Kind::failed], 1);
     }
   }
