@@ -7,7 +7,8 @@
 //   trace   each worker appends "PID ITERATION TIME BORN" whenever it has done an iteration
 //   trap    "DEED CALL PART": at the next such call on a file with PART in its path, do the deed,
 //           and remove the trap. The deeds are `kill` (the process), `crash` (the process, by
-//           SIGSEGV), `kill-machine`, `freeze-machine` and `delay`. `crash` leaves the trap there.
+//           SIGSEGV), `kill-machine`, `freeze-machine`, `delay` and `compute` (20 s each).
+//           `crash` leaves the trap there.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -57,6 +58,9 @@ static void spring(const char* call, const char* subject) {
   if (strcmp(deed, "kill-machine") == 0) kill(0, SIGKILL);
   if (strcmp(deed, "freeze-machine") == 0) kill(0, SIGSTOP);
   if (strcmp(deed, "delay") == 0) sleep(20);
+  if (strcmp(deed, "compute") != 0) return;
+  for (const long end = now() + 20000000000; now() < end;) {
+  }
 }
 
 static void spring_on_file(const char* call, int file) {

@@ -156,8 +156,8 @@ def test_nodes_that_wait_for_a_stopped_job_do_not_make_it_a_running_one(integer_
 
 def test_a_long_kernel_or_a_slow_disk_is_not_a_failure(integer_job):
     job = integer_job.start()
-    for call, part in ("reduction", "at-"), ("sync", ".copy"):
-        job.set_trap("delay", call, part)
+    for deed, call, part in ("compute", "reduction", "at-"), ("delay", "sync", ".copy"):
+        job.set_trap(deed, call, part)
         job.wait_for_trap()
     job.finish()
     assert not job.events("failed")

@@ -2,6 +2,7 @@
 
 import os
 import signal
+from random import Random
 
 
 def hold(world):
@@ -71,4 +72,15 @@ def stop_and_resume(world, random):
             _change_an_input(world)
         if resize:
             world.processes, world.extra_options = processes, ["--allow-resize"]
+    resume(world)
+    if world.extra_options == ["--allow-resize"]:
+        _take_the_leave_back(world)
+
+
+def _take_the_leave_back(world):
+    """With --allow-resize the job would shrink, and promise 4 could not be checked from here on."""
+    starts = len(world.events("started"))
+    world.wait(lambda: len(world.events("started")) > starts or world.finished(), 90 * world.setup.slowness)
+    stop(world, Random(0))
+    world.extra_options = []
     resume(world)
