@@ -98,6 +98,7 @@ void Watcher::answer(const Peer& from, const Invitation& invitation) {
     return messenger_.send(from, Redirect{followed_.coordinator});
   }
   followed_ = invitation.claim;
+  put_off_events_.clear();
   has_followed_ = has_met_job_ = true;
   silence_ = 0;
   alone_for_ = 0;
@@ -217,7 +218,13 @@ void Watcher::hear(Message message) {
     attaching_ &= attached->serial != attachments_;
     inputs_heard_ = 0;
   }
-  if (attaching_) return;
+  if (attaching_) {
+    auto* event = std::get_if<Event>(&message);
+    if (event && event->kind != Event::Kind::saved && event->kind != Event::Kind::paused)
+      put_off_events_.push_back(std::move(*event));
+    return;
+  }
+  for (Event& event : std::exchange(put_off_events_, {})) pass_on(std::move(event));
   silence_ = 0;
   match(
       message, [&](const Heartbeat& heartbeat) { hear(heartbeat); },
