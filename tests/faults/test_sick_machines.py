@@ -41,6 +41,18 @@ def test_calls_to_spares_that_are_switched_off_are_held_against_nobody(integer_j
     job.finish()
 
 
+@pytest.mark.parametrize("role", ["coordinator", "follower"])
+def test_nor_are_packets_for_a_working_machine_that_has_lost_power(integer_job, namespaces, role):
+    job = integer_job.start(machines=4, spares=2, namespaces=namespaces)
+    victim = job.coordinator() if role == "coordinator" else job.followers()[0]
+    namespaces.isolate(victim)
+    job.kill(victim)
+    job.wait_for_recovery()
+    time.sleep(20)
+    assert not job.events("straggler")
+    job.finish()
+
+
 SERVED = """
 extern fn note(step: int) -> int from "LIBRARY"
 input b: [0..1000] f64

@@ -37,6 +37,27 @@ TEST(Accounts, AMachineThatIsSlowAThirdOfTheTimeIsReplaced) {
   }
 }
 
+TEST(Accounts, TwoShortSpellsInARowAreIgnored) {
+  Rehearsal job(3, 1);
+  ASSERT_TRUE(job.await(Kind::saved));
+  const int host = a_follower(job);
+  for (int spells = 0; spells < 2; ++spells) slow_spell(job, host, Resource::processor, 2s, 5s);
+  EXPECT_EQ(job.cluster.events[Kind::straggler] + job.cluster.events[Kind::resumed], 0);
+}
+
+TEST(Accounts, LostPacketsCountRightAfterAnotherMachinesDeath) {
+  for (const bool is_coordinator : {false, true}) {
+    Rehearsal job(4, 3);
+    ASSERT_TRUE(job.await(Kind::saved));
+    std::vector<int> others = job.cluster.holders();
+    std::erase(others, job.coordinator());
+    job.cluster.hosts[is_coordinator ? job.coordinator() : others[0]].node->kill(true);
+    job.cluster.workshop.lossy = {others[1]};
+    ASSERT_TRUE(job.await(Kind::straggler, 20s));
+    EXPECT_EQ(job.cluster.last[Kind::straggler].machine, "node" + std::to_string(others[1]));
+  }
+}
+
 TEST(Accounts, AMachineWhoseWorkersAreKilledBetweenSavesIsReplaced) {
   Rehearsal job(3, 1);
   ASSERT_TRUE(job.await(Kind::saved));

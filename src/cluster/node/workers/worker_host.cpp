@@ -82,10 +82,8 @@ files::Lender* WorkerHost::lender() {
 }
 
 SubmitterLine WorkerHost::line_to_submitter() const {
-  return {job_, [this]() -> auto& {return directory();
-}
-, [this] { return board_.reception(); }
-};  // namespace tessel::node
+  return {job_, std::bind_front(&WorkerHost::directory, this),
+          [this] { return board_.reception(); }};
 }
 
 InputList WorkerHost::input_list() const {
