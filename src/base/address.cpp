@@ -2,8 +2,6 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
-#include <ifaddrs.h>
-#include <net/if.h>
 #include <netdb.h>
 #include <unistd.h>
 
@@ -15,6 +13,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/links.h"
 #include "base/sockets.h"
 
 namespace tessel::net {
@@ -27,31 +26,6 @@ std::optional<std::uint16_t> small_number(std::string_view text) {
   return number;
 }
 
-std::string host_text(const sockaddr* address) {
-  char text[INET_ADDRSTRLEN];
-  const in_addr& host = reinterpret_cast<const sockaddr_in*>(address)->sin_addr;
-  return ::inet_ntop(AF_INET, &host, text, sizeof text);
-}
-
-struct Interface {
-  std::string name, host;
-  bool is_loopback = false;
-};
-
-std::vector<Interface> interfaces() {
-  ifaddrs* first = nullptr;
-  if (::getifaddrs(&first) != 0) throw_errno("cannot list the network interfaces");
-  std::vector<Interface> found;
-  for (const ifaddrs* each = first; each; each = each->ifa_next) {
-    if (each->ifa_addr && each->ifa_addr->sa_family == AF_INET && (each->ifa_flags & IFF_UP)) {
-      found.push_back(
-          {each->ifa_name, host_text(each->ifa_addr), (each->ifa_flags & IFF_LOOPBACK) != 0});
-    }
-  }
-  ::freeifaddrs(first);
-  return found;
-}
-
 std::string default_route() {
   std::ifstream routes("/proc/net/route");
   for (std::string line; std::getline(routes, line);) {
@@ -62,21 +36,9 @@ std::string default_route() {
   return "";
 }
 
-bool in_subnet(const std::string& host, const std::string& subnet) {
-  const auto slash = subnet.find('/');
-  if (slash == std::string::npos) return false;
-  const auto bits = small_number(subnet.substr(slash + 1));
-  in_addr base{};
-  if (!bits || *bits > 32 || ::inet_pton(AF_INET, subnet.substr(0, slash).c_str(), &base) != 1) {
-    return false;
-  }
-  const std::uint64_t difference = ntohl(base.s_addr ^ socket_address({host, 0}).sin_addr.s_addr);
-  return difference >> (32 - *bits) == 0;
-}
-
-std::string default_host(const std::vector<Interface>& all) {
-  auto found = std::ranges::find(all, default_route(), &Interface::name);
-  if (found == all.end()) found = std::ranges::find(all, false, &Interface::is_loopback);
+std::string default_host(const std::vector<Link>& all) {
+  auto found = std::ranges::find(all, default_route(), &Link::name);
+  if (found == all.end()) found = std::ranges::find(all, false, &Link::is_loopback);
   return found == all.end() ? kLoopback : found->host;
 }
 
@@ -94,7 +56,7 @@ Address Address::parse(const std::string& text) {
   if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &found)) {
     throw UserError(fmt::format("cannot find the host `{}`: {}", host, ::gai_strerror(error)));
   }
-  Address address{host_text(found->ai_addr), *port};
+  Address address{host_text(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr), *port};
   ::freeaddrinfo(found);
   return address;
 }
@@ -111,10 +73,10 @@ PortRange PortRange::parse(const std::string& text) {
 }
 
 std::string own_host(const std::string& interface) {
-  const std::vector<Interface> all = interfaces();
+  const std::vector<Link> all = links();
   if (interface.empty()) return default_host(all);
   std::vector<std::string> choices;
-  for (const auto& [name, host, is_loopback] : all) {
+  for (const auto& [name, host, subnet, is_loopback] : all) {
     if (interface == name || interface == host || in_subnet(host, interface)) return host;
     choices.push_back(fmt::format("{} ({})", name, host));
   }

@@ -55,6 +55,10 @@ Client::Client(net::Loop& loop, const Request& request, const job::Submitter& su
     : directory_(request.job_folder),
       job_(job_of(request, submitter, directory_)),
       host_(net::own_host(request.machines.interface)),
+      beacons_(loop, directory_,
+               request.machines.interface.empty() ? net::links_faster_than(host_)
+                                                  : std::vector<net::Link>(),
+               net::PortRange::parse(request.machines.ports)),
       lasting_ports_(request.machines.launcher == Launcher::simulated
                          ? std::vector<std::uint16_t>()
                          : lasting_ports(request, "client")),

@@ -4,6 +4,7 @@
 
 #include "cluster/launch/desk.h"
 #include "cluster/launch/reception.h"
+#include "cluster/node/beacons.h"
 #include "cluster/node/mesh.h"
 #include "cluster/protocol/watcher.h"
 
@@ -33,6 +34,7 @@ class Client {
   node::JobDirectory directory_;
   job::Job job_;
   std::string host_;
+  node::Beacons beacons_;
   /// It listens on the first, if there are any. Any client of the job on one of these has the same
   /// name, and all are published, so that old copies of `addresses/` still lead to it. No promise
   /// rests on which client is which.

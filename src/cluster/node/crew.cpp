@@ -73,7 +73,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .rows = roster.rows,
       .first_rank = ranks().begin,
       .workers = ranks().size(),
-      .host = setting_.host,
+      .host = net::Address::parse(roster.seats.at(epoch_->seat).dock.address).host,
       .rdma = rdma ? rdma : "",
       .ports = setting_.options.ports,
       // The token is new with each node, so a job that starts afresh has new secrets too.

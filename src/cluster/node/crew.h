@@ -19,7 +19,7 @@ class Crew final : public protocol::Crew {
  public:
   struct Setting {
     NodeOptions options;
-    std::string job_name, machine, host;
+    std::string job_name, machine;
     std::filesystem::path store;
     std::shared_ptr<Activity> activity;
     std::int64_t closings = 0;

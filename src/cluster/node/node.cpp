@@ -18,6 +18,7 @@
 #include "cluster/checkpoint/folders.h"
 #include "cluster/checkpoint/medium.h"
 #include "cluster/checkpoint/stripes.h"
+#include "cluster/node/beacons.h"
 #include "cluster/node/crew.h"
 #include "cluster/node/disk.h"
 #include "cluster/node/dock.h"
@@ -133,11 +134,12 @@ class Node {
                .on_restart = [this](int restarts) { follow_restart(restarts); }}),
         disk_(loop_, store_, copies_),
         crew_(loop_, zygote,
-              {options, directory_.job_name(), options.name, host_, store_.directory(), activity_,
+              {options, directory_.job_name(), options.name, store_.directory(), activity_,
                directory_.closings(), directory_.credentials().key},
               copies_),
         dock_(loop_, host_, options.ports, store_.directory(),
               [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); }),
+        networks_(open_faster_docks()),
         machine_({mesh_, disk_, crew_}, profile(), store_.hard_state(), stop_in(locks_.front()),
                  std::random_device()(), options.patience.count()),
         mark_reader_(loop_),
@@ -213,7 +215,20 @@ class Node {
         .room = options_.room,
         .dock = dock_.contact(),
         .caveat = caveat_,
-        .shares_directory = sees_job_};
+        .shares_directory = sees_job_,
+        .networks = networks_};
+  }
+
+  std::vector<protocol::NetworkOffer> open_faster_docks() {
+    std::vector<protocol::NetworkOffer> offers;
+    if (!options_.interface.empty()) return offers;
+    for (const auto& [link, beacon] : links_to_beacons(directory_, net::links_faster_than(host_))) {
+      const Dock& dock = faster_docks_.emplace_back(
+          loop_, link.host, options_.ports, store_.directory(),
+          [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); });
+      offers.push_back({beacon, link.name, net::speed_of(link), dock.contact()});
+    }
+    return offers;
   }
 
   void hear(const protocol::Peer& from, protocol::Message message) {
@@ -411,6 +426,8 @@ class Node {
   Disk disk_;
   Crew crew_;
   Dock dock_;
+  std::list<Dock> faster_docks_;
+  std::vector<protocol::NetworkOffer> networks_;
   protocol::Machine machine_;
   std::optional<net::BackgroundThread> lister_;
 

@@ -341,7 +341,8 @@ class Coordinator {
   // What outlasts an epoch.
   std::int64_t iteration_ = 0;
   job::Point furthest_saved_;
-  std::string last_caveat_;  // Of any epoch so far.
+  std::string last_caveat_;     // Of any epoch so far.
+  std::string network_notice_;  // The last.
   Archiving archiving_;
   Needs needs_;
   Pacer pacer_;

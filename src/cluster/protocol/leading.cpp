@@ -5,6 +5,7 @@
 
 #include "base/overloaded.h"
 #include "cluster/protocol/coordinator.h"
+#include "cluster/protocol/networks.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::protocol {
@@ -21,6 +22,10 @@ void Coordinator::lead(Choice choice) {
                                choice.roster.processes, job_.processes)});
   }
   if (last_caveat_.empty()) warn_of_earlier_copies(choice);
+  const std::string network = move_to_fastest_network(
+      choice, [&](const Peer& peer) -> const NodeProfile& { return followers_.at(peer).profile; });
+  if (!network.empty() && network != network_notice_)
+    clients_.tell({Event::Kind::notice, 0, network_notice_ = network});
   // If that one proves to be damaged, the consent covers it too.
   if (consent_.named) consent_.named = std::max(*consent_.named, from);
   const job::Point origin = choice.record.checkpoint.point();

@@ -61,6 +61,15 @@ struct JobTerms {
                 reception, is_tunable, changes, may_shrink)
 };
 
+/// A network that is faster than a node's own address, and that it has tried.
+struct NetworkOffer {
+  std::string network;  // Its name is the same on all the machines, as `interface` may not be.
+  std::string interface;
+  int megabits = 0;  // In a second.
+  DockAddress dock;
+  TESSEL_FIELDS(network, interface, megabits, dock)
+};
+
 /// How a node introduces itself.
 struct NodeProfile {
   Peer peer;
@@ -75,8 +84,9 @@ struct NodeProfile {
   std::optional<Accounts> resigned;  // It has just stopped coordinating, and kept these.
   bool is_leaving = false;           // As after `Leaving`.
   bool shares_directory = true;  // The job's. So it can note saves there while no client listens.
-  TESSEL_FIELDS(peer, store, name, scratch, domain, kernel, pid, slots, room, dock, caveat,
-                resigned, is_leaving, shares_directory)
+  std::vector<NetworkOffer> networks;
+  TESSEL_FIELDS(networks, peer, store, name, scratch, domain, kernel, pid, slots, room, dock,
+                caveat, resigned, is_leaving, shares_directory)
 };
 
 struct Seat {
