@@ -119,6 +119,21 @@ def test_a_change_to_a_member_in_place_is_refused(machines):
     assert "w.npz has changed" in machines.run.wait(75).stderr
 
 
+@pytest.mark.parametrize("is_recovery", [False, True], ids=["read again", "recovery"])
+def test_so_is_one_to_the_values_of_a_matrix_whose_checksums_stay(machines, is_recovery):
+    path = machines.data / "w.npz"
+    scipy.sparse.save_npz(path, scipy.sparse.eye(10, format="csr"), compressed=False)
+    mapped = np.memmap(path, "u1", "r+")
+    again = 'var w: [0..10, 0..10] f64 sparse\niterate k in 0..120 { read w from "w.npz"; assert sum(w) + held(k) == 10 }'
+    run_to(machines, 110, MATRIX if is_recovery else again)
+    mapped[path.read_bytes().index(np.ones(10).tobytes()) + 46] ^= 1
+    if is_recovery:
+        recover(machines, 110)
+    else:
+        machines.pace.release(110)
+    assert "w.npz has changed" in machines.run.wait(75).stderr
+
+
 def test_a_recovery_waits_for_a_writer(machines):
     hdf5(machines.data / "w.h5")
     run_to(machines, 110, ADDING)

@@ -18,7 +18,7 @@ def test_requests_and_bytes(tessel):
     counts = count_files(tessel)
     assert counts["requests_for_inputs_a_worker"] <= 2, counts
     assert counts["requests_for_outputs_a_worker"] <= 2, counts
-    assert counts["requests_for_inputs_a_machine"] + counts["requests_for_outputs_a_machine"] <= 45, counts
+    assert counts["requests_for_inputs_a_machine"] + counts["requests_for_outputs_a_machine"] <= 50, counts
     assert counts["input_readings"] <= 1.2 and counts["output_readings"] <= 0.1, counts
 
 

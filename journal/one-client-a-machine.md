@@ -1,0 +1,36 @@
+# The file system at 64,000 workers
+
+**Problem.** [The model](the-whole-command.md) gave 0.3.0 four minutes on 2,000 machines, of which 150 s were opens and forced stats. Each worker took an input's stamp three times a reading, opened it five times,
+and before each of those asked the server about every folder on the path. The matrix was read for its hash, for its checksums, and to be parsed. Every output was read back for its hash.
+
+## What was done
+Seconds are modelled, at 50,000 requests a second and 50 GB/s. The counts are measured, with files four folders deep.
+
+| Change | Count before | After | Seconds before | After |
+|---|--:|--:|--:|--:|
+| One worker of a machine takes the stamps, and each worker opens an input once (`HeldFile`) | 109 requests a worker | 2, and 42 a machine | 140 | 4.2 |
+| An output has a writer for each megabyte, and is not opened again to be hashed | 8 a worker | 1.75, and 3 a machine | 10 | 2.4 |
+| A sparse `.npz` is hashed from its directory, and its checksums are tested as it is parsed | Read 3.26 times | 1.17 | 3.4 | 1.3 |
+| Writers hash what they write, in parts that are cut at the hash's chunks | 100% read back | 4% | 6.4 | 3.3 |
+
+The last 0.17 and the 4% are headers and directories of the small files that were counted, and would be far less at full size. No time was measured on a real parallel file system, since we have none.
+
+## Why the protections hold
+- **Stamps.** A machine's workers share one client, so one look renews its cache for all. The others open the file only after the round that follows that look.
+- **The matrix's hash** was already the list of its members' checksums, mixed with any mismatch. So for an intact file it is the same number, and stored jobs keep it. A mismatch now shows in the reading.
+  If the job has read the file before, it is then hashed the old way, so that a change is still a refusal (75) and a first damage a mistake (1). Measuring a `?` tests only the `shape` member.
+- **An output's hash** is the same sum over chunks. It is now of what the program gave, and not of what the file system kept, so a later check also finds a server that mixed two machines' pages.
+
+## Options not taken
+| | |
+|---|---|
+| Pass the descriptor from the first worker to the others | It would take the last 2.6 s of inputs. It needs a Unix socket between workers, who have only shared memory |
+| A process-wide cache inside `open_input` | It would cover HDF5 too, but a duplicate shares its position and its locks with whatever library gets it |
+| One writer a machine | The right thing at 2,000 machines (1.3 s), but no count on one host would show it, and on one machine it would pack and hash on one core |
+| Probe the draft from each machine's first worker only | Tried. A unit test hides the folder from workers of one machine, so each writer probes |
+
+## What is left
+- A dense `.npy` or HDF5 input is still read twice, since its hash is needed before it is parsed, and its chunks do not follow the tiles. HDF5 is still opened by name, with a look at the path, by each worker.
+- An HDF5 output is hashed by rank 0 alone. A compressed `.npz`, which is SciPy's default, is inflated by each worker from its start.
+- **Stripes on Lustre have met only a mock.** An output of 1 GiB or more asks for a server for each 256 MiB, by the call that MPI-IO uses, whatever its folder's default. If that is refused, the file is made as before.
+- Small outputs now have one writer, so only large ones, or `TESSEL_LOW_THRESHOLDS`, put two machines in one page of NFS.
