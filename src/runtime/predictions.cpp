@@ -110,15 +110,20 @@ void Predictor::shorten(job::Snapshot::Image& image, const SavedArrays& arrays) 
   const dense::Tile& tile = arrays.at(keys.front())->tile(image.tile);
   const auto piece = std::ranges::find(image.pieces, keys.front(), &job::Snapshot::Piece::key);
   const std::uint64_t version = piece->version = ~piece->version;  // Its bytes are not the array's.
-  piece->write_to = [relation = *relation, patches = patches_of(keys, arrays, image.tile),
+  const auto prediction = std::make_shared<Prediction>(Prediction{keys, *relation});
+  const auto hash = std::make_shared<std::optional<std::uint64_t>>();
+  piece->write_to = [prediction, hash, patches = patches_of(keys, arrays, image.tile),
                      &tile](const ByteSink& sink) {
-    relation.write_differences(patches, tile.box, sink);
+    *hash = prediction->relation.write_differences(patches, tile.box, sink);
     sink(std::as_bytes(std::span(&tile.box, 1)));
   };
   // It goes last, so that the disks have the others to write meanwhile.
   std::rotate(piece, piece + 1, image.pieces.end());
-  const std::string bytes = encoding::encode(Prediction{keys, *relation, hash_of(tile)});
-  image.pieces.push_back({kPredictionKey, version, bytes.size(), [bytes](const ByteSink& sink) {
+  image.pieces.push_back({kPredictionKey, version, encoding::encode(*prediction).size(),
+                          [prediction, hash, &tile](const ByteSink& sink) {
+                            // A host need not have asked for the differences.
+                            prediction->hash = *hash ? **hash : hash_of(tile);
+                            const std::string bytes = encoding::encode(*prediction);
                             sink(std::as_bytes(std::span(bytes)));
                           }});
 }

@@ -4,8 +4,10 @@
 #include <cfenv>
 #include <cmath>
 #include <cstring>
+#include <numeric>
 #include <random>
 
+#include "base/hash.h"
 #include "base/processor.h"
 #include "base/thresholds.h"
 #include "base/zigzag.h"
@@ -56,18 +58,40 @@ std::vector<Relation::Term> star_terms(std::size_t arrays, int rank) {
   return terms;
 }
 
-const double* operand(const Relation::Term& term, std::span<const Patch> arrays,
-                      const Point& position) {
-  const Patch& array = arrays[term.array];
-  std::int64_t shift = 0;
-  for (std::size_t d = 0; d < term.offset.size(); ++d) shift += term.offset[d] * array.step[d];
-  return reinterpret_cast<const double*>(array.at(position)) + shift;
-}
-
 /// A term, with its operands for one row.
 struct RowTerm {
   double coefficient;
   const double* values;
+};
+
+/// Finds the terms' operands. That is done for each row and each sample, so it must cost little.
+class Operands {
+ public:
+  Operands(const Relation& relation, std::span<const Patch> arrays)
+      : relation_(relation), arrays_(arrays), origins_(arrays.size()) {
+    for (const Relation::Term& term : relation.terms) {
+      const Point& step = arrays[term.array].step;
+      shifts_.push_back(std::inner_product(term.offset.begin(), term.offset.end(), step.begin(),
+                                           std::int64_t{0}));
+      terms_.push_back({term.coefficient});
+    }
+  }
+
+  /// For predicting the elements from `position` on. It is valid until the next call.
+  std::span<const RowTerm> at(const Point& position) {
+    for (std::size_t i = 0; i < arrays_.size(); ++i)
+      origins_[i] = reinterpret_cast<const double*>(arrays_[i].at(position));
+    for (std::size_t i = 0; i < terms_.size(); ++i)
+      terms_[i].values = origins_[relation_.terms[i].array] + shifts_[i];
+    return terms_;
+  }
+
+ private:
+  const Relation& relation_;
+  std::span<const Patch> arrays_;
+  std::vector<const double*> origins_;
+  std::vector<std::int64_t> shifts_;
+  std::vector<RowTerm> terms_;
 };
 
 /// Keeps so many `Lanes` of sums in registers. Each takes the terms in order, so that changes no
@@ -95,23 +119,12 @@ template <class Lanes, std::size_t kLanes, std::size_t kAbreast>
   }
 }
 
-/// A sum that is not finite counts as 0.
+/// A sum that is not finite counts as 0. No term reads the first array in the row's own plane.
 TESSEL_WIDEST_VECTORS void sum_terms(std::span<const RowTerm> terms, std::span<double> row) {
   using Four [[gnu::vector_size(4 * sizeof(double))]] = double;
   if (row.size() >= 32) return sum_in_steps<Four, 4, 8>(terms, row);
   if (row.size() >= 4) return sum_in_steps<Four, 4, 1>(terms, row);
   sum_in_steps<double, 1, 1>(terms, row);
-}
-
-/// For the elements of a row, from `first` on. No term reads the first array in their plane.
-void predict(const Relation& relation, std::span<const Patch> arrays, const Point& first,
-             std::span<double> sums) {
-  thread_local std::vector<RowTerm> terms;
-  terms.resize(relation.terms.size());
-  std::ranges::transform(relation.terms, terms.begin(), [&](const Relation::Term& term) {
-    return RowTerm{term.coefficient, operand(term, arrays, first)};
-  });
-  sum_terms(terms, sums);
 }
 
 /// As checkpoint/packing.h would store differences of `factor` times these shares of their
@@ -126,25 +139,39 @@ double mean_bits(std::span<const double> misses, double factor) {
   return bits / double(misses.size());
 }
 
+/// Most terms of the stars are in no real relation, and fit only its rounding errors. Such a term
+/// is seldom larger than the miss.
+bool is_noise(double coefficient, std::span<const double> column, std::span<const double> misses) {
+  constexpr double kRounding = 0x1p-50;
+  std::size_t larger = 0;
+  for (std::size_t row = 0; row < column.size(); ++row)
+    larger += std::abs(coefficient * column[row]) > std::max(misses[row], kRounding) ? 1 : 0;
+  return 8 * larger < column.size();
+}
+
 }  // namespace
 
-void Relation::write_differences(std::span<const Patch> arrays, const Box& box,
-                                 const ByteSink& sink) const {
+std::uint64_t Relation::write_differences(std::span<const Patch> arrays, const Box& box,
+                                          const ByteSink& sink) const {
   const DefaultArithmetic arithmetic;
   const Box predicted = predicted_part(box);
   const int last = box.rank - 1;
   std::vector<Word> row(box.extent(last));
   std::vector<double> predictions(predicted.extent(last));
+  Operands operands(*this, arrays);
+  Hasher hasher;
   for_each_row(box, [&](Point position) {
     std::memcpy(row.data(), arrays[0].at(position), row.size() * sizeof(Word));
+    hasher.add(std::as_bytes(std::span(row)));
     ++position[last];
     if (predicted.contains(position)) {
-      predict(*this, arrays, position, predictions);
+      sum_terms(operands.at(position), predictions);
       for (std::size_t i = 0; i < predictions.size(); ++i)
         row[i + 1] = zigzag(row[i + 1] - std::bit_cast<Word>(predictions[i]));
     }
     sink(std::as_bytes(std::span(row)));
   });
+  return hasher.value();
 }
 
 void Relation::add_predictions(std::span<const Patch> arrays, const Box& box) const {
@@ -152,8 +179,9 @@ void Relation::add_predictions(std::span<const Patch> arrays, const Box& box) co
   const Box predicted = predicted_part(box);
   std::vector<Word> row(predicted.extent(box.rank - 1));
   std::vector<double> predictions(row.size());
+  Operands operands(*this, arrays);
   for_each_row(predicted, [&](const Point& position) {
-    predict(*this, arrays, position, predictions);
+    sum_terms(operands.at(position), predictions);
     std::memcpy(row.data(), arrays[0].at(position), row.size() * sizeof(Word));
     for (std::size_t i = 0; i < row.size(); ++i)
       row[i] = unzigzag(row[i]) + std::bit_cast<Word>(predictions[i]);
@@ -175,20 +203,22 @@ std::optional<Relation> find_relation(std::span<const Patch> arrays, const Box& 
   std::vector<RobustFit::Column> columns(relation.terms.size(), RobustFit::Column(kSamples));
   RobustFit::Column target(kSamples);
   std::minstd_rand random;  // NOLINT(cert-*): `fit` remembers which of these samples were outliers.
+  Operands operands(relation, arrays);
   for (std::size_t row = 0; row < kSamples; ++row) {
     const Point position = predicted.position_at(std::int64_t(random()) % predicted.size());
-    target[row] = *operand({}, arrays, position);
-    double scale = std::abs(target[row]), total = scale;
-    for (std::size_t i = 0; i < columns.size(); ++i) {
-      columns[i][row] = *operand(relation.terms[i], arrays, position);
-      total += std::abs(columns[i][row]);
-      if (relation.terms[i].array == 0) scale = std::max(scale, std::abs(columns[i][row]));
+    const double element = *reinterpret_cast<const double*>(arrays[0].at(position));
+    const std::span<const RowTerm> terms = operands.at(position);
+    double scale = std::abs(element), total = scale;
+    for (std::size_t i = 0; i < terms.size(); ++i) {
+      total += std::abs(*terms[i].values);
+      if (relation.terms[i].array == 0) scale = std::max(scale, std::abs(*terms[i].values));
     }
     // Nothing is to be gained among zeros or NaNs, so such a row is made one that cannot fit.
     const double factor = 1 / scale;
     const bool is_of_use = std::isfinite(total * factor);
-    for (RobustFit::Column& column : columns) column[row] = is_of_use ? column[row] * factor : 0;
-    target[row] = is_of_use ? target[row] * factor : 1;
+    for (std::size_t i = 0; i < terms.size(); ++i)
+      columns[i][row] = is_of_use ? *terms[i].values * factor : 0;
+    target[row] = is_of_use ? element * factor : 1;
   }
   // The fit finds its way far more often if it solves for the centre, which weighs most in a
   // stencil.
@@ -196,9 +226,13 @@ std::optional<Relation> find_relation(std::span<const Patch> arrays, const Box& 
   const std::vector<double> coefficients = fit.coefficients(columns, target);
   const double factor = 1 / coefficients.front();
   if (mean_bits(fit.misses(), std::abs(factor)) > most_bits) return std::nullopt;
-  for (std::size_t i = 0; i < columns.size(); ++i)
-    relation.terms[i].coefficient = i == 0 ? factor : -coefficients[i] * factor;
-  return relation;
+  Relation needed;
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    if (i > 0 && is_noise(coefficients[i], columns[i], fit.misses())) continue;
+    needed.terms.push_back(relation.terms[i]);
+    needed.terms.back().coefficient = i == 0 ? factor : -coefficients[i] * factor;
+  }
+  return needed;
 }
 
 }  // namespace tessel::dense

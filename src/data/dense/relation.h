@@ -37,8 +37,9 @@ struct Relation {
   TESSEL_FIELDS(terms)
 
   /// Gives `sink` the first array's box in row-major order, with each predicted element replaced by
-  /// its difference from the prediction, zigzag coded.
-  void write_differences(std::span<const Patch> arrays, const Box& box, const ByteSink& sink) const;
+  /// its difference from the prediction, zigzag coded. Returns the hash of the true elements.
+  std::uint64_t write_differences(std::span<const Patch> arrays, const Box& box,
+                                  const ByteSink& sink) const;
   /// Turns such words, in the first array, back into its elements.
   void add_predictions(std::span<const Patch> arrays, const Box& box) const;
 };

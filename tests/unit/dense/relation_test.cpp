@@ -63,6 +63,7 @@ TEST(Relation, IsFoundDespiteOutliersAndLeavesFewBits) {
                           std::pow(10, 10 * (seed - 15)));
     const std::optional<Relation> relation = arrays.find();
     ASSERT_TRUE(relation) << seed;
+    EXPECT_EQ(relation->terms.size(), 2 * arrays.box.rank + 1) << seed;  // One star, and `r`.
     const auto words = arrays.differences(*relation);
     EXPECT_GT(std::ranges::count_if(words, [](auto word) { return word < 1024; }), words.size() / 2)
         << seed;
