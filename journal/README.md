@@ -106,6 +106,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [The steps of a save](the-steps-of-a-save.md) | A trace, six variants and five predictors; none gained |
 | [Two saves under way](two-saves-under-way.md) | No gain: a small save costs the workers their cores, and not a wait |
 | [Related arrays](related-arrays.md) | A stencil between saved arrays is fitted, and one of them is stored as differences: a sixth fewer bytes |
+| [Saves on 2,000 disks](disks-off-the-critical-path.md) | A disk of half the speed is swapped out, and the archive is written from memory. Few bytes are left to spare |
 | [Restart points](restart-points.md) | One folder holds all that a job on one machine needs to go on; it is never called saved |
 | [Interim saves](interim-saves.md) | A checkpoint is named by an iteration and a count of saves after it, so members lose at most 50 trips |
 

@@ -199,8 +199,7 @@ void Seals::check_if_unsaved(const plan::Iteration* iteration) {
 
 void Seals::cover(job::Snapshot& snapshot, const plan::Iteration& iteration) {
   if (is_member()) return;  // Its snapshots are copies, which the job may save later.
-  // Restart points are far apart.
-  const bool is_due = ++ticks_ >= due_ || !worker_.host.saves();
+  const bool is_due = ++ticks_ >= due_ || worker_.host.must_check_save();
   unchecked_.has_save |= !is_due || awaits_members_;
   if (!is_due) return;
   renew(&iteration);

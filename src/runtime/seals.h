@@ -4,7 +4,7 @@
 // A **check** hashes all that data again. Checks come at the same iterations on all workers, since
 // each one holds up the others, and take about a hundredth of the time:
 //
-//   a job that saves      at every save if it can afford that, and otherwise at some
+//   a job that saves      at every save if it can afford that, and otherwise at some, and at a stop
 //   any other job         at some iterations, and at every restart point
 //   every job             when its outermost loop is left, so before its last outputs are written
 //

@@ -2,13 +2,14 @@
 
 import json
 import re
+import signal
 
 import numpy as np
 import pytest
 import scipy.sparse as sparse
 
 from faults.jobs import library
-from support import events_in, files_in
+from support import events_in, files_in, wait_until
 
 MARK = 0.7071234567891
 # At the step `when` it halves each MARK in the worker's memory that another follows, unless the worker has resumed from a save.
@@ -33,9 +34,15 @@ long flip(long step, long when) {
   }
   return fclose(maps) + close(memory);
 }
+long linger(long step) {
+  if (step <= 1560 || access("HERE/faulty", F_OK) != 0) return 0;
+  close(creat("HERE/lingering", 0600));
+  return usleep(100000);
+}
 """.replace("BITS", hex(np.float64(MARK).view(np.uint64)))
 OPENING = """
 extern fn flip(step: int, when: int) -> int from "FLIPPER"
+extern fn linger(step: int) -> int from "FLIPPER"
 param when = 300
 region Line = [0..1000]
 var m: [Line] f64 = 1
@@ -133,6 +140,17 @@ def test_a_job_never_goes_on_from_a_save_that_was_not_checked(tessel):
     more = 'm += table[k]\n if k == 1500 { write m to "early.npy" }'
     text = "input table: [0..?] f64\n" + loop(more=more, steps=1700)
     assert "early.npy" in assert_ends_for_good(Trial(tessel, text, "--set", "when=1499"), *MACHINES)
+
+
+def test_a_stop_checks_its_last_save(tessel):
+    """The workers that could tell are gone afterwards."""
+    np.save(tessel.directory / "table.npy", np.ones(30_000_000))
+    text = "input table: [0..?] f64\n" + loop(more="m += table[k]\n assert linger(k) == 0", steps=1700)
+    trial = Trial(tessel, text, "--set", "when=1499")
+    job = tessel.start(*trial.command, "--output", "out", *MACHINES, "--job", "job")
+    wait_until((tessel.directory / "lingering").exists, "the flip")
+    job.process.send_signal(signal.SIGUSR1)
+    assert "`b` was damaged" in job.wait(status=74).stderr
 
 
 MEMBERS = """input b: [Line] f64
