@@ -1,7 +1,6 @@
 """Cores, parts and memory, as a real Slurm gives them."""
 
 import json
-import os
 
 import pytest
 from daemons import Slurm
@@ -68,18 +67,3 @@ def test_the_memory_of_the_job_that_submitted_it_does_not_count(tessel, allocate
     tessel.environment[inherited] = "50"
     allocate(asked, "var u: [0..30000000] f64\niterate k in 0..3 { u = u + k }\nprint sum(u)").wait()
     assert "90000000" in (tessel.directory / "out").read_text()
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="Slurm hides nothing from the user who runs it")
-@pytest.mark.parametrize("siblings, processes", [("00000001", os.cpu_count()), ("00000001,00000001", os.cpu_count() // 2)])
-def test_machines_that_slurm_hides_are_taken_to_be_like_this_one(tessel, siblings, processes):
-    tessel.directory.chmod(0o777)
-    for folder in tessel.directory.parents:
-        if "pytest" in str(folder):
-            folder.chmod(folder.stat().st_mode | 0o011)
-    Slurm(tessel, nodes=1, hardware=[f"CPUs={os.cpu_count()}"], more=["PrivateData=nodes"])
-    tessel.write(siblings, "siblings")
-    tessel.write(f"""mount --bind siblings /sys/devices/system/cpu/cpu0/topology/thread_siblings
-        setpriv --reuid=65534 --regid=65534 --clear-groups env TESSEL_CACHE=$PWD/cache {TESSEL} run {tessel.write(COUNTING)}""", "batch")
-    said = tessel.start_other("srun", "--exclusive", "unshare", "--mount", "sh", "batch").wait().stderr
-    assert "`sinfo` will not say" in said and f"running on {processes} processes" in said

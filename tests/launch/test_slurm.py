@@ -102,3 +102,14 @@ def test_a_job_that_is_preempted_with_a_grace_time_is_requeued(tessel, persisten
     wait_for(tessel, "finished")
     assert events_in(persistent.events, "resumed")
     persistent.check()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="Slurm hides nothing from the user who runs it")
+@pytest.mark.parametrize("siblings, processes", [("00000001", os.cpu_count()), ("00000001,00000001", os.cpu_count() // 2)])
+def test_machines_that_slurm_hides_are_taken_to_be_like_this_one(tessel, siblings, processes):
+    Slurm(tessel, nodes=1, hardware=[f"CPUs={os.cpu_count()}"], more=["PrivateData=nodes"])
+    tessel.write(siblings, "siblings")
+    tessel.write(f"""mount --bind siblings /sys/devices/system/cpu/cpu0/topology/thread_siblings
+        setpriv --reuid=65534 --regid=65534 --clear-groups env TESSEL_CACHE=$PWD/cache $TESSEL run {tessel.write("print 1")}""", "batch")
+    said = tessel.start_other("srun", "--exclusive", "unshare", "--mount", "sh", "batch").wait().stderr
+    assert "`sinfo` will not say" in said and f"running on {processes} processes" in said
