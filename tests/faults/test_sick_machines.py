@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -166,3 +167,35 @@ def test_a_job_without_a_spare_shrinks_if_it_may_and_grows_back(job):
     job.start_node(victim)
     assert job.wait_for("resumed")["processes"] == 6
     job.finish(may_shrink=True)
+
+
+@pytest.mark.parametrize("machines", [[], ["--simulate-machines", 2, "--allow-memory-scratch", "--scratch", "disks"]], ids=["one", "two"])
+@pytest.mark.parametrize("job", ["job", "share/job"])
+@pytest.mark.parametrize("use", ['print size(glob("day*.npy"))', 'print int(exists("day0.npy"))', "write 1 to \"out.npy\"\nprint 1"], ids=["glob", "exists", "write"])
+def test_no_file_is_missed_or_misplaced_while_its_mount_is_away(tessel, namespaces, machines, job, use):
+    prefix, real, share = namespaces.enter(namespaces.hub), tessel.directory / "real", tessel.directory / "share"
+    real.mkdir()
+    share.mkdir()
+    subprocess.run([*prefix, "mount", "-t", "tmpfs", "-o", "mode=700", "none", real], check=True)
+    mount = [*prefix, "mount", "--bind", real, share]
+    real = Path(f"/proc/{namespaces.hub}/root{real}")
+    (real / "in").mkdir()
+    np.save(real / "in/day0.npy", [1.0])
+    subprocess.run(mount, check=True)
+    hold = library(tessel, "hold.so", """
+#include <fcntl.h>
+#include <unistd.h>
+long hold(long k) {
+  close(creat("HERE/held", 0600));
+  while (access("HERE/go", F_OK) != 0) usleep(10000);
+  return 0;
+}""")
+    program = tessel.write(f'extern fn hold(k: int) -> int from "{hold}"\niterate k in 0..2 {{ assert hold(k) == 0 }}\n{use}')
+    run = tessel.start("run", program, "-n", 2, "--input", "share/in", "--output", "share/out", "--job", job, *machines, prefix=prefix)
+    wait_until(lambda: (tessel.directory / "held").exists() or run.process.poll() is not None, "the loop")
+    subprocess.run([*prefix, "umount", "--lazy", share], check=True)
+    tessel.write("", "go")
+    time.sleep(3)
+    subprocess.run(mount, check=True)
+    assert run.wait().stdout == "1\n"
+    assert not list(share.iterdir()) and (real / "out/out.npy").exists() == ("write" in use)

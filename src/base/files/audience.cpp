@@ -13,6 +13,7 @@
 
 #include "base/errors.h"
 #include "base/files/file_server.h"
+#include "base/files/mounts.h"
 #include "base/own_folder.h"
 
 namespace tessel::files {
@@ -124,6 +125,7 @@ bool stays_on_his_ground(const Way& way, const Way::Detour& link) {
 }
 
 Way way_to_output(const std::string& path) {
+  await_mount(path);
   Way way = way_to(path);
   for (const Way::Detour& link : way.detours)
     if (!controls(maker_of(link), way.folder) && !stays_on_his_ground(way, link))

@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "base/files/fingerprint.h"
+#include "base/files/mounts.h"
 
 namespace tessel::files {
 namespace {
@@ -42,6 +43,7 @@ void walk(fs::path reached, const fs::path& steps, int& links_left) {
 }  // namespace
 
 void look_afresh(const std::string& path) {
+  await_mount(path);
   const int error = errno;
   int links_left = 40;  // As in Linux.
   walk({}, fs::path(".") / path, links_left);

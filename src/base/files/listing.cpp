@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/files/file_server.h"
+#include "base/files/mounts.h"
 #include "base/hash.h"
 
 namespace tessel::files {
@@ -142,6 +143,8 @@ Names find_matches(const std::string& directory, const std::string& pattern) {
       throw UserError(fmt::format("{} has a line break in its name. Rename it", path.string()));
     return S_ISDIR(status.st_mode) ? holds_only_tessels_own(path) : steps.wants_folders;
   });
+  // It may have gone during the search.
+  if (await_mount(base / steps.root)) return find_matches(directory, pattern);
   std::ranges::sort(found);
   return found;
 }

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/files/fingerprint.h"
+#include "base/files/mounts.h"
 #include "base/job/kinship.h"
 #include "runtime/memory_limit.h"
 
@@ -67,6 +68,7 @@ job::Outlet* WorkerHost::outlet() {
         job_, directory(),
         [this] {
           // The outputs may have gone with it, and would then be written under the mount point.
+          files::await_mount(order_.job_directory);
           if (is_unmounted(*directory().folder()))
             throw WorldError("the file system of " + order_.job_directory + " is not mounted");
           return directory().has_ended(order_.closings);
