@@ -47,18 +47,30 @@ struct Evidence {
 /// The evidence about one reduction.
 class Case {
  public:
-  /// Goes on until the rounds or the interpreter's work are used up.
-  void try_made_up(Trials& trials, const tree::Reduction& steps, int rounds) try {
+  /// Goes on until the rounds or the interpreter's work are used up. Slow steps get few trials, so
+  /// the first ones differ in their laws and lengths too.
+  void try_made_up(Metered& interpreter, Trials& trials, const std::vector<Law>& laws, int rounds) {
     for (; round_ < rounds; ++round_)
-      for (const Law law : laws_of(steps))
+      for (std::size_t turn = 0; turn < laws.size(); ++turn)
         for (int family = 0; family < kFamilies; ++family) {
-          if (families_[family].breach) continue;
-          // Slow steps get few rounds, so even the first has elements enough to show most faults.
-          const std::int64_t length = trials.length_for(law, round_) + (family % 3) * 2;
-          families_[family].add(trials, law, trials.make_up(Family(family), length));
+          if (families_[family].breach || never_ends_[family]) continue;
+          // A loop in a step may never end on elements that break its precondition. So once a trial
+          // has shown how little work they need, some is held back for the other families.
+          const std::int64_t before = interpreter.left();
+          const std::int64_t held =
+              before > 200 * most_work_ && most_work_ > 0 ? before / 4 * 3 : 0;
+          interpreter.allow(before - held);
+          try {
+            const Law law = laws[(turn + family) % laws.size()];
+            const std::int64_t length = trials.length_for(law, round_) + (family % 3) * 2;
+            families_[family].add(trials, law, trials.make_up(Family(family), length));
+            most_work_ = std::max(most_work_, before - held - interpreter.left());
+          } catch (const Unknown&) {
+            if (held == 0) return;
+            never_ends_[family] = true;
+          }
+          interpreter.allow(std::max<std::int64_t>(interpreter.left(), 0) + held);
         }
-  } catch (const Unknown&) {
-    return;
   }
 
   /// A family that has kept the laws may only have lacked the trials that broke them in others.
@@ -106,8 +118,12 @@ class Case {
   enum class Finding { lawful, doubtful, lawless };
   Finding finding(bool has_seen_all) const {
     if (own_.breach) return Finding::lawless;
-    if (!smallest_breach() || has_seen_all) return Finding::lawful;
-    if (may_have_precondition()) return own_.varied != 0 ? Finding::lawful : Finding::doubtful;
+    if (!smallest_breach()) return Finding::lawful;
+    constexpr int kFewestTrials = 20;
+    const bool is_thorough = own_.tried >= kFewestTrials;
+    if (has_seen_all) return is_thorough || own_.tried == 0 ? Finding::lawful : Finding::doubtful;
+    if (may_have_precondition())
+      return own_.varied != 0 && is_thorough ? Finding::lawful : Finding::doubtful;
     return own_.varied != 0 ? Finding::doubtful : Finding::lawless;
   }
 
@@ -156,6 +172,8 @@ class Case {
 
   int round_ = 0;
   std::array<Evidence, kFamilies> families_;
+  std::array<bool, kFamilies> never_ends_{};
+  std::int64_t most_work_ = 0;  // Of one trial.
   Evidence own_;
 };
 
@@ -168,7 +186,7 @@ Verdict judge(const tree::Program& program, const Settings& settings, Inputs inp
     Trials trials(interpreter, reducers[id.value]);
     interpreter.allow(work);
     cases[id].repeat_breaches(trials);
-    cases[id].try_made_up(trials, program.reductions[id], rounds);
+    cases[id].try_made_up(interpreter, trials, laws_of(program.reductions[id]), rounds);
   };
 
   std::set<tree::ReductionId> suspects;
@@ -197,7 +215,8 @@ Verdict judge(const tree::Program& program, const Settings& settings, Inputs inp
       return cases[id].finding(rehearsed.is_whole && !steps.has_kept_states_combined);
     };
     // Before a family is taken for the reduction's precondition, it gets more trials.
-    if (finding() == Case::Finding::doubtful)
+    if (finding() == Case::Finding::doubtful ||
+        (finding() == Case::Finding::lawful && !rehearsed.is_whole))
       try_made_up(id, kWorkToConvict / std::ssize(suspects), kRoundsToConvict);
     if (finding() == Case::Finding::lawless && refused.insert(steps.span).second)
       verdict.refusal += render(program.sources, cases[id].counter_example());

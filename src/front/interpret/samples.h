@@ -12,8 +12,8 @@ namespace tessel::interpret {
 /// Kinds of made-up elements. Each meets some precondition that a reduction may have. The numbers
 /// have few bits, so that their sums are exact.
 enum class Family {
-  few,        // 0, 1 and 2
   counts,     // 1 to 6
+  few,        // 0, 1 and 2
   whole,      // -4 to 8
   fractions,  // Between 0 and 1. In this and the next four, no two are equal and none is zero.
   positive,

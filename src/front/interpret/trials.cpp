@@ -247,6 +247,16 @@ void Trials::begin_step() {
   if (rounds_at_random_) std::fesetround(kModes[below(std::size(kModes))]);
 }
 
+/// The processor's flag alone says too little, since `pow` and its like raise it for a NaN.
+Bytes Trials::end_step(Bytes state) {
+  if (std::fetestexcept(FE_OVERFLOW) == 0) return state;
+  std::feclearexcept(FE_OVERFLOW);
+  interpreter_.spend(std::int64_t(state_bytes_ / 16));
+  for (const Leaf& leaf : leaves_of(type_of(steps_.state)))
+    has_overflowed_ |= std::isinf(leaf.number_in(state));
+  return state;
+}
+
 Bytes Trials::fold(const Elements& elements) {
   interpreter_.spend_on_bytes(state_bytes_);
   return fold(elements, interpreter_.identity(reducer_));
@@ -255,14 +265,14 @@ Bytes Trials::fold(const Elements& elements) {
 Bytes Trials::fold(const Elements& elements, Bytes state) {
   for (const Element& element : elements) {
     begin_step();
-    state = interpreter_.accumulate(reducer_, std::move(state), element);
+    state = end_step(interpreter_.accumulate(reducer_, std::move(state), element));
   }
   return state;
 }
 
 Bytes Trials::combine(Bytes left, Bytes right) {
   begin_step();
-  return interpreter_.combine(reducer_, std::move(left), std::move(right));
+  return end_step(interpreter_.combine(reducer_, std::move(left), std::move(right)));
 }
 
 Bytes Trials::result_of(const std::function<Bytes()>& way) {
@@ -297,6 +307,13 @@ std::vector<Leaf> Trials::differences(const Bytes& one, const Bytes& other) {
 bool Trials::is_rounding(const Claim& claim, const Bytes& one, const Bytes& other) {
   constexpr int kRepeats = 24;
   constexpr double kMargin = 16;
+  // Slow steps may overdraw their work here, or no breach of theirs could ever be confirmed.
+  static constexpr std::int64_t kOverdraft = 4'000'000;
+  struct Overdraft {
+    explicit Overdraft(Metered& meter) : meter_(meter) { meter_.allow(meter_.left() + kOverdraft); }
+    ~Overdraft() { meter_.allow(meter_.left() - kOverdraft); }
+    Metered& meter_;
+  } const overdraft(interpreter_);
   std::vector<Leaf> unexplained = differences(one, other);
   for (int repeat = 0; repeat < kRepeats && !unexplained.empty(); ++repeat) {
     rounds_at_random_ = true;
@@ -341,7 +358,7 @@ Trials::Outcome Trials::attempt(Law law, const Elements& elements, Bytes& earlie
   if (is_tolerant_ && scales_.empty()) find_scales();
   const Claim claimed = claim(law, elements);
   floor_ = is_tolerant_ ? noise_floor(elements) : 0;
-  rounds_at_random_ = false;
+  rounds_at_random_ = has_overflowed_ = false;
   std::feclearexcept(FE_ALL_EXCEPT);
   Bytes one, other;
   try {
@@ -358,7 +375,7 @@ Trials::Outcome Trials::attempt(Law law, const Elements& elements, Bytes& earlie
         "accumulating them in turn works, but in parts it fails with the next error");
     return outcome;
   }
-  const int raised = std::fetestexcept(FE_OVERFLOW | FE_INEXACT);
+  const bool has_rounded = std::fetestexcept(FE_INEXACT) != 0;
   if (differences(one, other).empty()) {
     Outcome outcome;
     if (earlier.empty()) earlier = one;
@@ -367,7 +384,7 @@ Trials::Outcome Trials::attempt(Law law, const Elements& elements, Bytes& earlie
   }
   try {
     // Where a product overflows depends on its grouping too.
-    if (raised & FE_OVERFLOW || (raised && is_rounding(claimed, one, other))) return {};
+    if (has_overflowed_ || (has_rounded && is_rounding(claimed, one, other))) return {};
   } catch (const UserError&) {
     return {};  // Rounding decides even whether it has a result.
   }

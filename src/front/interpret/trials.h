@@ -67,6 +67,7 @@ class Trials {
   std::vector<Elements> cut(const Elements& all, std::size_t count);
 
   void begin_step();
+  Bytes end_step(Bytes state);
   Bytes fold(const Elements& elements);
   Bytes fold(const Elements& elements, Bytes state);
   Bytes combine(Bytes left, Bytes right);
@@ -93,7 +94,7 @@ class Trials {
   double floor_ = 0;                        // Of the trial at hand.
   std::map<std::uint32_t, double> scales_;  // Of each field of the result, for ordinary elements.
   Sampler sampler_;
-  bool rounds_at_random_ = false;
+  bool rounds_at_random_ = false, has_overflowed_ = false;
   std::size_t empty_trials_ = 0;
 };
 

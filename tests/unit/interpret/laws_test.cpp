@@ -41,7 +41,7 @@ TEST(Laws, FindAWrongIdentity) {
       finalize { return t }
     })");
   EXPECT_THAT(report, AllOf(HasSubstr("law-identity"), Not(HasSubstr("law-associative"))));
-  EXPECT_THAT(report, testing::ContainsRegex("take a = \\[[0-2]\\]\n"));
+  EXPECT_THAT(report, testing::ContainsRegex("take a = \\[[1-6]\\]\n"));
 }
 
 TEST(Laws, FindACombineThatIsNotAssociative) {
@@ -338,6 +338,51 @@ TEST(LawsBeforeJob, AFaultThatNeedsManyElementsIsNoPrecondition) {
     })" + kUnknownInput +
                    "print first_hundred(a)"),
               kRefusedOnMadeUp);
+}
+
+TEST(LawsBeforeJob, AFaultIsFoundAlthoughAStepNeverEndsOnSomeElements) {
+  EXPECT_THAT(fate(R"(
+    reduction steps(x: f64) {
+      state { n, weighted: int }
+      accumulate { var left = 9.0; while left > 0 { left -= x; n += 1 }; weighted += n }
+      combine(right) { weighted += right.weighted; n += right.n }
+    }
+    print steps[i in 0..1000](1 + i % 3))"),
+              HasSubstr("error[law-"));
+}
+
+TEST(LawsBeforeJob, ABreachIsConfirmedAlthoughTheStepsAreSlowAndRound) {
+  EXPECT_THAT(fate(R"(
+    reduction mode(x: f64) commutative {
+      state { counts: int[1024] }
+      accumulate { counts[bin_of(x, 1024, 0, 1)] += 1 }
+      combine(right) { counts += counts }
+      finalize { return max_at(counts).index }
+    }
+    print mode[i in 0..1_000_000](random(1, i)))"),
+              HasSubstr("error[law-"));
+}
+
+TEST(LawsBeforeJob, OnlyARealOverflowExcusesADifference) {
+  EXPECT_THAT(fate(R"(
+    reduction power_mean(x: f64) {
+      state { n, centre: f64 }
+      accumulate { n += 1; centre += (abs(x) - centre) / n }
+      combine(right) { n += right.n; centre += (right.centre - centre) * right.n / n }
+      finalize { return centre^1.5 }
+    })" + kUnknownInput +
+                   "print power_mean(a)"),
+              HasSubstr("when parts are empty"));
+  EXPECT_EQ(fate(R"(
+    reduction gain(x: f64) commutative {
+      state { total: f64 }
+      identity { total = 1 }
+      accumulate { total *= 1e100^sign(x) }
+      combine(right) { total *= right.total }
+      finalize { return max(total, 1e-200) }
+    }
+    print gain[i in 0..99](1 - 2 * (i % 2)))"),
+            "runs");
 }
 
 TEST(LawsBeforeJob, StepsThatNeverEndOrFailAreNoReasonToRefuse) {
