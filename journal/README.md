@@ -54,6 +54,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Reductions in the loop](reductions-in-the-loop.md) | A user's reduction is compiled into the loop that feeds it |
 | [Reductions inside reductions](reductions-inside-reductions.md) | Short lines go side by side; nested and neighbouring reductions share a pass; one table for many keys |
 | [Users' reductions in four forms](four-forms.md) | Whole, by rows, by columns and by key, each timed against MPI |
+| [Kept states](kept-states.md) | A reduction's state is a record that the checker makes; 1.1 to 4.3 times a twin, against a target of 1.2. Also `gradient_test` |
 | [Laws by default](laws-by-default.md) | Made-up elements raise a suspicion, and the job's own decide; what planted faults showed |
 
 ## Sparse arrays

@@ -45,13 +45,13 @@ def test_a_faulty_combine_is_refused_before_any_work(tessel, how):
     for _ in ("tried", "cached"):
         result = tessel("run", program, *how, status=1)
         assert result.stdout == ""
-        assert "in `average`, its `combine`" in result.stderr and "take a = [" in result.stderr
+        assert result.stderr.startswith("error[law-") and "in `average`" in result.stderr and "= note: take a" in result.stderr
 
 
 def test_python_and_resident_jobs_refuse_it(tessel):
-    with pytest.raises(package.Mistake, match="in `average`, its "):
+    with pytest.raises(package.Mistake, match="law-.*in `average`"):
         package.run(tessel.write(AVERAGE.format(word="") + "output m = average(a)"))
-    with pytest.raises(package.Mistake, match="in `average`, its "):
+    with pytest.raises(package.Mistake, match="law-.*in `average`"):
         package.Job(tessel.write(AVERAGE.format(word="") + "fn middle<R>(x: [R] f64) = average(x)"))
 
 
