@@ -59,6 +59,11 @@ class Link : public std::enable_shared_from_this<Link<Stream>> {
     stream.lowest_layer().close(ignored);
   }
 
+  void close(const std::string& why) {
+    drop();
+    tell(handlers.on_close, why);
+  }
+
   Stream stream;
   Connection::Handlers handlers;
 
@@ -66,11 +71,6 @@ class Link : public std::enable_shared_from_this<Link<Stream>> {
   /// It takes a copy, since the handler may replace itself.
   static void tell(auto handler, auto&&... arguments) {
     if (handler) handler(std::forward<decltype(arguments)>(arguments)...);
-  }
-
-  void close(const std::string& why) {
-    drop();
-    tell(handlers.on_close, why);
   }
 
   void read() {
@@ -152,30 +152,63 @@ void assign(auto& link, FileDescriptor socket, int family) {
 std::shared_ptr<Link<SecureSocket>> make_secure_link(Loop& loop, const Security& security,
                                                      Clock::duration patience) {
   auto link = std::make_shared<Link<SecureSocket>>(loop.context(), security.context());
-  link->close_after(loop, patience, "no answer in time");
+  link->close_after(loop, patience, kNoAnswer);
   return link;
 }
 
 void shake_hands(Link<SecureSocket>& link, SecureSocket::handshake_type role) {
-  link.stream.async_handshake(role, link.then([&link] { link.open(); }));
+  link.stream.async_handshake(role, link.then([&link] {
+    // TLS would also go on by a server's certificate. OpenSSL calls a shared key a reused session.
+    if (!SSL_session_reused(link.stream.native_handle()))
+      return link.close("the other end does not have the job's key");
+    link.open();
+  }));
+}
+
+/// Where OpenSSL's context owns the key. A connection keeps that context alive, but not a Security.
+int key_slot() {
+  const auto release = [](void*, void* key, CRYPTO_EX_DATA*, int, long, void*) {
+    delete static_cast<SharedKey*>(key);
+  };
+  static const int slot = SSL_CTX_get_ex_new_index(0, nullptr, nullptr, nullptr, release);
+  return slot;
+}
+
+/// Returns the key's length, or 0 to refuse.
+unsigned copy_key(SSL* connection, unsigned char* to, unsigned room) {
+  const auto& key =
+      *static_cast<const SharedKey*>(SSL_CTX_get_ex_data(SSL_get_SSL_CTX(connection), key_slot()));
+  if (room < key.size()) return 0;
+  std::ranges::copy(key, to);
+  return key.size();
+}
+
+unsigned offer_key(SSL* connection, const char*, char* name, unsigned name_room, unsigned char* key,
+                   unsigned key_room) {
+  OPENSSL_strlcpy(name, "tessel", name_room);
+  return copy_key(connection, key, key_room);
+}
+
+unsigned find_key(SSL* connection, const char*, unsigned char* key, unsigned room) {
+  return copy_key(connection, key, room);
 }
 
 }  // namespace
 
 Security::Security(const Credentials& credentials)
     : context_(std::make_shared<asio::ssl::context>(asio::ssl::context::tlsv13)) {
-  try {
-    context_->add_certificate_authority(asio::buffer(credentials.authority));
-    context_->use_certificate(asio::buffer(credentials.certificate), asio::ssl::context::pem);
-    context_->use_private_key(asio::buffer(credentials.key), asio::ssl::context::pem);
-  } catch (const std::system_error& error) {
-    throw WorldError("cannot load the job's keys: " + error.code().message());
-  }
   SSL_CTX* context = context_->native_handle();
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
+  // The curve is that of the job's key, and as strong as the cipher. A system may list P-384 first,
+  // which takes twenty times as long.
+  if (!SSL_CTX_set_ex_data(context, key_slot(), new SharedKey(shared_key_of(credentials))) ||
+      !SSL_CTX_set1_groups_list(context, "P-256") ||
+      !SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256"))
+    throw WorldError("cannot set up TLS with the job's key");
+  SSL_CTX_set_psk_client_callback(context, offer_key);
+  SSL_CTX_set_psk_server_callback(context, find_key);
   SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
 }
 
 std::unique_ptr<Connection> connect(Loop& loop, const Security& security, const Address& address,

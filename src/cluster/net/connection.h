@@ -16,8 +16,10 @@ class context;
 
 namespace tessel::net {
 
-/// TLS 1.3 in which each end must show the job's certificate. Copies are cheap,
-/// and loops on different threads may share one.
+/// TLS 1.3 with a pre-shared key (RFC 8446, `psk_dhe_ke`), which is derived from the job's. Each
+/// end proves that it has the key, without the signatures and parsing of certificates: those were
+/// most of a coordinator's work at a start. Copies are cheap, and loops on different threads may
+/// share one.
 class Security {
  public:
   explicit Security(const Credentials& credentials);
@@ -54,9 +56,13 @@ class Connection {
   virtual std::size_t queued_bytes() const = 0;
 };
 
-/// Starts to connect. If the peer has not proved itself within `patience`, the connection closes.
+inline constexpr std::chrono::seconds kUsualPatience{10};
+inline constexpr char kNoAnswer[] = "no answer in time";
+
+/// Starts to connect. If the peer has not proved itself within `patience`, the connection closes
+/// with `kNoAnswer`.
 std::unique_ptr<Connection> connect(Loop& loop, const Security& security, const Address& address,
-                                    Clock::duration patience = std::chrono::seconds(10));
+                                    Clock::duration patience = kUsualPatience);
 
 /// The other end of that, over a socket that has been accepted. May throw a WorldError.
 std::unique_ptr<Connection> answer(Loop& loop, const Security& security, FileDescriptor socket,

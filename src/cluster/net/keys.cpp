@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/hmac.h"
 
 namespace tessel::net {
 namespace {
@@ -43,6 +44,19 @@ void write_pem(const OwnFolder& folder, const char* name, auto write) {
   char* text = nullptr;
   const long size = BIO_get_mem_data(memory.get(), &text);
   folder.replace(name, std::string_view(text, size), Durability::cached);
+}
+
+/// The bytes that a PEM text of this kind holds.
+std::string unwrap(const std::string& text, const char* kind) {
+  const Owned<BIO, BIO_free> memory(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+  unsigned char* bytes = nullptr;
+  long size = 0;
+  require(
+      memory && PEM_bytes_read_bio(&bytes, &size, nullptr, kind, memory.get(), nullptr, nullptr),
+      "load the job's keys");
+  std::string contents(bytes, bytes + size);
+  OPENSSL_free(bytes);
+  return contents;
 }
 
 bool allows(const FileDescriptor& file, mode_t what) {
@@ -86,7 +100,13 @@ Credentials credentials_in(const OwnFolder& folder) {
     return file->read_to_end();
   };
   const std::string certificate = read(kCertificateFile, S_IWGRP | S_IWOTH);
-  return {certificate, certificate, read(kKeyFile, kOthers)};
+  return {certificate, read(kKeyFile, kOthers)};
+}
+
+SharedKey shared_key_of(const Credentials& credentials) {
+  const std::string purpose =
+      "control connections of " + unwrap(credentials.certificate, PEM_STRING_X509);
+  return hmac(unwrap(credentials.key, PEM_STRING_PKCS8INF), std::as_bytes(std::span(purpose)));
 }
 
 }  // namespace tessel::net

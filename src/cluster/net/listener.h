@@ -28,6 +28,7 @@ class Listener {
 
  private:
   void accept();
+  bool accept_one();
 
   Loop& loop_;
   Security security_;

@@ -77,7 +77,7 @@ JobDirectory::JobDirectory(JobFolder folder, int least_restarts)
       credentials_(credentials_of(*folder_)),
       borrowed_keys_(keys_if_borrowed(*folder_)),
       restarts_(std::max(restarts_in(*folder_), least_restarts)),
-      keys_name_(name_of(credentials_.authority)),
+      keys_name_(name_of(credentials_.certificate)),
       job_name_(name_after(restarts_)),
       book_(book_in(folder_, std::stoull(job_name_, nullptr, 16))),
       found_(book_.state()) {}
@@ -97,7 +97,7 @@ bool JobDirectory::is_lost() const {
     // The mount may have come back since the first look.
     const auto is_missing = [&] {
       const auto file = open_own_file(folder_->path("keys/") + net::kCertificateFile, O_RDONLY);
-      return !file || file->read_to_end() != credentials_.authority;
+      return !file || file->read_to_end() != credentials_.certificate;
     };
     is_lost = is_missing() && !is_unmounted(*folder_) && is_missing();
   });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <random>
 #include <thread>
 
 namespace tessel::node {
@@ -63,8 +64,12 @@ void Mesh::send(const protocol::Peer& to, protocol::Message message) {
   const auto found = lines_.find(to);
   if (found == lines_.end()) return later([this, to] { lose(to); });
   Line& line = found->second;
-  if (line.waiting) return line.waiting->push_back(protocol::encode(message));
-  line.links.front()->send(protocol::encode(message));
+  std::string frame = protocol::encode(message);
+  if (!line.waiting) return line.links.front()->send(frame);
+  // A seeker asks twice a second, and a busy peer would have to answer each of those in the end.
+  const bool is_repeated = std::holds_alternative<protocol::FindCoordinator>(message) &&
+                           std::ranges::count(*line.waiting, frame) > 0;
+  if (!is_repeated) line.waiting->push_back(std::move(frame));
 }
 
 void Mesh::send_waiting(Line& line) {
@@ -95,7 +100,10 @@ void Mesh::dial(const protocol::Peer& peer) {
   std::string address = peer.substr(0, peer.find('/'));
   if (address.empty()) return;
   try {
-    auto connection = net::connect(loop_, security_, net::Address::parse(address));
+    const auto patience = patience_.find(peer);
+    auto connection =
+        net::connect(loop_, security_, net::Address::parse(address),
+                     patience == patience_.end() ? net::kUsualPatience : patience->second);
     connection->send(self_ + "\n" + peer + "\n" + std::to_string(directory_.restarts()));
     listen_to(*connection, peer);
     lines_[peer].links.push_back(std::move(connection));
@@ -143,13 +151,30 @@ void Mesh::listen_to(net::Connection& connection, const protocol::Peer& peer) {
                            lines_.at(peer).has_spoken = true;
                            handlers_.on_message(protocol::Peer(peer), std::move(*message));
                          },
-                     .on_close = [this, peer](const std::string&) { lose(peer); },
+                     .on_close =
+                         [this, peer](const std::string& why) {
+                           if (why == net::kNoAnswer)
+                             back_off(peer);
+                           else
+                             patience_.erase(peer);
+                           lose(peer);
+                         },
                      .on_open = [this, peer] { send_waiting(lines_.at(peer)); },
                      .on_long_frame =
                          [this, peer] {
                            send(peer, protocol::Underway{});
                            handlers_.on_message(protocol::Peer(peer), protocol::Underway{});
                          }});
+}
+
+/// A caller that gives up goes to the back of the peer's queue, and if that is longer than
+/// everyone's patience, nobody gets in. So each call in vain about doubles it, by a random factor
+/// that spreads the callers out. The kernel still gives up a host that is out of reach after 10 s.
+void Mesh::back_off(const protocol::Peer& peer) {
+  constexpr std::chrono::seconds kMostPatience{60};
+  auto& patience = patience_.try_emplace(peer, net::kUsualPatience).first->second;
+  const int percent = 150 + static_cast<int>(std::random_device()() % 100);
+  patience = std::min<net::Clock::duration>(patience * percent / 100, kMostPatience);
 }
 
 void Mesh::lose(protocol::Peer peer) {

@@ -64,6 +64,7 @@ class Mesh final : public protocol::Messenger {
   void dial(const protocol::Peer& peer);
   void send_waiting(Line& line);
   void listen_to(net::Connection& connection, const protocol::Peer& peer);
+  void back_off(const protocol::Peer& peer);
   void lose(protocol::Peer peer);
   void later(net::Callback callback);
 
@@ -75,6 +76,7 @@ class Mesh final : public protocol::Messenger {
   protocol::Peer self_;
   Links ungreeted_;
   std::map<protocol::Peer, Line> lines_;
+  std::map<protocol::Peer, net::Clock::duration> patience_;  // With those who were called in vain.
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::vector<protocol::Peer> addresses_;
   bool looking_ = false;

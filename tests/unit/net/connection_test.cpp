@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
+#include <asio/ssl/context.hpp>
 #include <random>
 
 #include "base/errors.h"
@@ -67,20 +68,67 @@ TEST_F(Network, FramesOfAnySizeArriveWholeAndInOrder) {
   EXPECT_TRUE(exchange(ours, frames) == frames);
 }
 
-TEST_F(Network, AnotherJobsKeysAreRefusedByTheServer) {
+TEST_F(Network, AnotherKeyIsRefusedEvenWithTheJobsCertificate) {
   keys("theirs");
   Credentials impostor = credentials_in(folder("theirs"));
-  impostor.authority = credentials_in(folder("ours")).authority;
+  impostor.certificate = credentials_in(folder("ours")).certificate;
   EXPECT_THAT(exchange(Security(impostor), {"order"}), testing::IsEmpty());
   EXPECT_THAT(accepted, testing::IsEmpty());
 }
 
-TEST_F(Network, AServerOfAnotherJobIsToldNothing) {
-  keys("theirs");
-  Credentials wary = credentials_in(folder("ours"));
-  wary.authority = credentials_in(folder("theirs")).authority;
-  EXPECT_THAT(exchange(Security(wary), {"secret"}), testing::IsEmpty());
+/// Makes it an ordinary end of TLS, which offers no shared key, shows a certificate, and takes
+/// anyone.
+void do_without_shared_key(const Security& security, const OwnFolder& keys) {
+  SSL_CTX* context = security.context().native_handle();
+  SSL_CTX_set_psk_client_callback(context, nullptr);
+  SSL_CTX_set_psk_server_callback(context, nullptr);
+  security.context().use_certificate_file(keys.path(kCertificateFile), asio::ssl::context::pem);
+  security.context().use_private_key_file(keys.path(kKeyFile), asio::ssl::context::pem);
+}
+
+TEST_F(Network, ACallerWithoutASharedKeyIsRefused) {
+  const Security stranger = keys("theirs");
+  do_without_shared_key(stranger, folder("theirs"));
+  EXPECT_THAT(exchange(stranger, {"order"}), testing::IsEmpty());
   EXPECT_THAT(accepted, testing::IsEmpty());
+}
+
+TEST_F(Network, AServerThatTakesAnyoneIsToldNothing) {
+  keys("theirs");
+  do_without_shared_key(ours, folder("theirs"));  // The listener's.
+  std::string why;
+  const auto client = connect(loop, keys("ours"), listener.address());
+  client->handle({.on_close = [&](const std::string& reason) { why = reason, loop.stop(); },
+                  .on_open = [&] { loop.stop(); }});
+  loop.run();
+  EXPECT_THAT(why, testing::HasSubstr("does not have the job's key"));
+}
+
+TEST_F(Network, AConnectionOutlivesTheSecurityThatMadeIt) {
+  const auto client = connect(loop, keys("ours"), listener.address());
+  const Security in_its_place = keys("theirs");
+  bool is_open = false;
+  client->handle({.on_close = [&](const std::string&) { loop.stop(); },
+                  .on_open = [&] { is_open = true, loop.stop(); }});
+  loop.run();
+  EXPECT_TRUE(is_open);
+}
+
+TEST_F(Network, KeysThatAreNotWholeAreRefused) {
+  const auto [certificate, key] = credentials_in(folder("ours"));
+  for (const std::string& bad :
+       {std::string(), std::string(key.size(), 0), key.substr(0, 100), certificate})
+    EXPECT_THROW(Security({certificate, bad}), WorldError);
+  EXPECT_THROW(Security({certificate.substr(0, 100), key}), WorldError);
+}
+
+TEST_F(Network, ACallerThatHasHungUpCostsNoHandshake) {
+  Loop callers;
+  const auto tired = connect(callers, keys("ours"), listener.address(), 50ms);
+  tired->handle({.on_close = [&](const std::string&) { callers.stop(); }});
+  callers.run();
+  EXPECT_THAT(exchange(keys("ours"), {"hello"}), testing::ElementsAre("hello"));
+  EXPECT_EQ(SSL_CTX_sess_accept(ours.context().native_handle()), 1);
 }
 
 TEST_F(Network, GarbageAndSilenceDoNotKeepAFriendOut) {

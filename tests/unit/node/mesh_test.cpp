@@ -51,6 +51,19 @@ TEST_F(Meeting, ACallFromAPeerTakesThePlaceOfOneThatHangs) {
   EXPECT_EQ(frames, std::vector{protocol::encode(protocol::Stop{})});
 }
 
+TEST_F(Meeting, OnlyASeekersRepeatedQuestionIsLeftOutWhileACallHangs) {
+  const net::Listener deaf(never_run, security, net::kLoopback, {}, [](auto) {});
+  const protocol::Peer peer = Mesh::peer(deaf.address(), "nonce");
+  for (int i = 0; i < 2; ++i) {
+    mesh.send(peer, protocol::FindCoordinator{});
+    mesh.send(peer, protocol::Stop{});
+  }
+  call_in(peer, mesh.self());
+  while (frames.size() < 3) loop.run();
+  const std::string stop = protocol::encode(protocol::Stop{});
+  EXPECT_EQ(frames, (std::vector{protocol::encode(protocol::FindCoordinator{}), stop, stop}));
+}
+
 TEST_F(Meeting, APeerThatHasSpokenAndCallsAgainIsLostAtOnceAndOnlyOnce) {
   std::unique_ptr<net::Connection> old;
   const net::Listener door(loop, security, net::kLoopback, {}, [&](auto made) {
