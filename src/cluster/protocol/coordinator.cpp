@@ -137,6 +137,7 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   deafness_.is_ruled_out |= join.profile.resigned.has_value();
   deafness_.signs += deafness_.silenced.erase(peer);
   followers_[peer] = {.profile = std::move(join.profile),
+                      .last_heartbeat = now_,
                       .joining = leader() || (occasion_ == Occasion::recovery && !pause_)};
   if (followers_[peer].profile.is_leaving) note_notice(followers_[peer]);
   if (leading()) leading()->followers_changed = true;
@@ -295,7 +296,10 @@ void Coordinator::tick() {
   clients_.tick();
   if (now_ % ticks::second == 0) accounts_.pass_a_second();
   watch_for_silence();
-  if (now_ % ticks::heartbeat == 0) heartbeat();
+  if (now_ % ticks::heartbeat == 0) {
+    const Ticks gap = ticks::first_heartbeats(int(followers_.size()));
+    heartbeat(occasion_ <= Occasion::restart && gap > ticks::heartbeat ? gap : 0);
+  }
   if (now_ % ticks::call == 0) invite_contacts();
   call_more(10);
   if (pause_) ++paused_for_;
@@ -322,7 +326,7 @@ Heartbeat Coordinator::make_heartbeat() const {
           .patience = patience_of_probes()};
 }
 
-void Coordinator::heartbeat() {
+void Coordinator::heartbeat(Ticks least_gap) {
   const Heartbeat heartbeat = make_heartbeat();
   Heartbeat for_heirs = heartbeat;
   for_heirs.failures_s = pacer_.failures(double(now_) / ticks::second);
@@ -334,8 +338,11 @@ void Coordinator::heartbeat() {
       if (!epoch->has_seat(peer) && follower.unfit.empty()) for_heirs.newcomers.push_back(peer);
     }
   }
-  for (const auto& [peer, follower] : followers_)
+  for (auto& [peer, follower] : followers_) {
+    if (now_ - follower.last_heartbeat < least_gap) continue;
+    follower.last_heartbeat = now_;
     messenger_.send(peer, heirs.contains(peer) ? for_heirs : heartbeat);
+  }
   clients_.broadcast(heartbeat);
 }
 

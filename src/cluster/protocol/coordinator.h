@@ -183,7 +183,8 @@ class Coordinator {
     int silence = 0;
     bool is_unanswered = false;  // Another machine cannot reach it either.
     HeartbeatReply reply;
-    Ticks last_reading = 0;   // Of its health, which it sends even if it hears nothing.
+    Ticks last_reading = 0;  // Of its health, which it sends even if it hears nothing.
+    Ticks last_heartbeat = 0;
     bool joining = false;     // It may not be counted on until a new epoch has saved.
     std::string unfit;        // Why it is left out of epochs, such as a full disk, if it is.
     bool pardonable = false;  // It may be fit after all, so try it before pausing.
@@ -211,7 +212,8 @@ class Coordinator {
   void attach(const Peer& client, const Attach& attach);
   void hear(const Peer& peer, Follower& follower, Message message);
   void drop(const Peer& peer, const std::string& why);
-  void heartbeat();
+  /// To each follower that has had none for `least_gap`, and to the clients.
+  void heartbeat(Ticks least_gap = 0);
   Heartbeat make_heartbeat() const;
   void invite_contacts();
   void call_more(int count);

@@ -235,7 +235,11 @@ void Machine::tick() {
     if (coordinator_->resignation()) resign();
   } else if (!followed_.coordinator.empty()) {
     if (++silence_ >= ticks::silence) return lose_coordinator("stopped answering");
-    if (silence_ >= ticks::second && silence_ % ticks::call == 0) member_.tell_health();
+    // The coordinator of a large job that is starting is late because it has too much to read.
+    const bool is_crowded = !last_heartbeat_.computing &&
+                            ticks::first_heartbeats(last_heartbeat_.followers) > ticks::heartbeat;
+    if (!is_crowded && silence_ >= ticks::second && silence_ % ticks::call == 0)
+      member_.tell_health();
     if (silence_ % ticks::overdue == 0) ask_lookouts();
   } else if (alone_for_ > patience_s_ * ticks::second) {
     ended_ = Outcome{ExitStatus::try_later,

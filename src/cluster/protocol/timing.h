@@ -55,6 +55,10 @@ inline constexpr int archive_retry = 600;  // At most, before one that failed is
 /// stood or searched meanwhile would begin as many handshakes, and slow it further.
 constexpr int calling_all(int machines) { return machines / 200 * second; }
 
+/// Between heartbeats to one machine, until the job first computes. Those of a large job would
+/// take most of the time that its coordinator needs to let the machines in and to set them up.
+constexpr int first_heartbeats(int machines) { return machines > 100 ? 3 * heartbeat : heartbeat; }
+
 /// For a new job's spares, which vote only if they come, and for the holders of a checkpoint that
 /// is about to be given up. If the others took long, so may they.
 constexpr std::int64_t first_arrivals(std::int64_t others_took) {

@@ -90,6 +90,32 @@ TEST(Scale, NobodyElseStandsWhileTheHeirOfAThousandShakesHandsWithAll) {
   EXPECT_LT(most_unanswered, 300);
 }
 
+TEST(Scale, HundredsThatAwaitTheRestCostTheCoordinatorLittleAndStay) {
+  constexpr int machines = 300, early = 200, seconds = 9;
+  Clock clock(1);
+  Shape shape{{.processes = machines, .tiles = machines, .machines = machines},
+              {.tiles = machines, .iterations = 1000},
+              100us,
+              100us,
+              1ms};
+  Cluster cluster(clock, shape, nullptr);
+  cluster.start_client();
+  for (int i = 0; i < early; ++i) cluster.start_node(cluster.add_host());
+  while (clock.now() < 5s) clock.step();
+  int messages = 0;
+  cluster.network.tap = [&, referee = cluster.network.tap](const Process& from, const Peer& to,
+                                                           const Message& message) {
+    referee(from, to, message);
+    ++messages;
+  };
+  while (clock.now() < 5s + seconds * 1s) clock.step();
+  EXPECT_LT(messages, 3 * early * seconds);
+  for (int i = early; i < machines; ++i) cluster.start_node(cluster.add_host());
+  while (cluster.events[Kind::saved] < 1 && clock.now() < 60s) clock.step();
+  EXPECT_EQ(cluster.events[Kind::saved], 1);
+  EXPECT_EQ(cluster.events[Kind::failed], 0);
+}
+
 /// The bytes of all messages, from a start through the loss of the coordinator.
 std::size_t bytes_to_start_and_recover(int machines) {
   Clock clock(1);
