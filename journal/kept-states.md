@@ -12,7 +12,7 @@
 | Fields | Visible, or hidden | Hidden. Arithmetic goes field by field, so `2 * s` or `sum(states)` would have been wrong in silence |
 | `each` | Totals by `combine`; or a refusal | A refusal, for now. The members' totals know only a few fixed operations |
 
-The referee (`tests/oracle/test_kept_states.py`) has no states: it keeps each one's list of elements, and applies the definition. It found nothing in 86 random programs, and nor did an independent trial of 31.
+The referee (`tests/oracle/test_kept_states.py`) has no states: it keeps each one's list of elements, and applies the definition. It found nothing in 82 random programs, and nor did an independent trial of 31.
 
 ## Speed: the target of 1.2 is missed
 `bench/everyday/programs/running` on one process against one thread of its twin, in processor seconds, as the median of three. The machine was heavily loaded, which moves those that wait for memory by a third.
@@ -25,7 +25,7 @@ The referee (`tests/oracle/test_kept_states.py`) has no states: it keeps each on
 | `moments` | 200,000; 4,000,000 | 2.5; 4.3 |
 
 What each change gained by itself:
-- **A large element is updated where it lies** (`emit/in_place`), and is not prefetched whole. Before, each update of a histogram copied its 512 bytes twice: 42 ns, against about 24 after, in runs that were not alternated.
+- **A large element is updated where it lies** (`emit/in_place`), and is not prefetched whole. Before, each update of a hand-written histogram copied its 512 bytes twice. Against 0.3.0, in turn, 30 million updates took 0.4 s for 1.15 with 3,000 cells, and 1.5 s for 1.5 with 100,000, where memory is the limit.
 - **Small states are stored as one array for each field** (`lower/record_fields`): 2.19 s to 0.61 for `moments`, and 0.80 to 0.48 for `variance`. GCC makes no vectors of five-field records. The rule is narrow (the element goes whole through a function, in an `iterate`), since other arrays of records have not been timed with it.
 - **The bin is found without a branch:** 1.2 s to 0.6. NumPy's edges need a comparison that is true half of the time.
 

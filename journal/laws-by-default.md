@@ -26,14 +26,14 @@ This also excuses a `bool` or a place that rounding chose. Perturbing the inputs
 ## Planted faults
 Each `combine` in `examples/`, `bench/everyday` and two outside programs was changed in one place (an operator, `min` for `max`, a dropped `right.`, a dropped guard), each identity was emptied, and each `noncommutative` made `commutative`.
 
-The three versions of the main job were given no inputs, so they stand for a job whose elements cannot be had.
+The checker was improved on these same mutants, so expect more misses on new ones. The three versions of the main job were given no inputs, so they stand for a job whose elements cannot be had.
 
 | | Mutants that compile | Refused on the job's own elements | On made-up ones | Run with a warning | Run |
 |---|--:|--:|--:|--:|--:|
 | First version | 357 | 175 | 142 | 15 | 25 |
-| Now | 410 | 194 | 186 | 3 | 27 |
+| Now | 410 | 196 | 186 | 3 | 25 |
 
-Those 27 were read one by one. 24 are still lawful (an emptied identity only adds a zero to the elements), two end in a subscript's error when they run, and **one is a miss**: a longest dry spell whose `combine` spoils a count that matters only
+Of those 25, 22 are still lawful by our reading (an emptied identity only adds a zero to the elements), two end in a subscript's error when they run, and **one is a miss**: a longest dry spell whose `combine` spoils a count that matters only
 when three parts in a row are all dry. The three warnings are faults that need ties or infinities.
 
 No reduction in the repository or in the outside programs is refused. One, in `bench/reductions.tsl`, drew a warning, rightly: it broke ties in `combine` alone, and was mended. No test relied on a lawless reduction; those that watch the order use hashes, which are lawful.
@@ -47,7 +47,7 @@ For the 57 programs that declare one, the check takes a median of 0.04 s of proc
 - *Made-up elements need no NaN or infinity.* A count of unreached cells was never exercised. One family now has the numbers that `accumulate` looks out for.
 - *Results within 1e-9 of the elements' scale are equal.* A total of `1e-30 * x` passed with any `combine`. That floor now also follows the size of the reduction's ordinary results.
 - *A family that has kept the laws shows a precondition.* It may only have had no trial of over a hundred elements. Each breach is now repeated, in its shape, on the other families.
-- *The overflow flag means that a product has overflowed.* `pow` raises it for a NaN, which excused a skewness that divided 0 by 0. The state must now hold an infinity too.
+- *The overflow flag means that a product has overflowed.* `pow` raises it for a NaN, which excused a skewness that divided 0 by 0. The state must now hold an infinity too, and an overflow on combining with the identity is no excuse.
 - *Ruling out rounding can be paid from the same budget.* For slow steps it never could, so no breach was confirmed. It may overdraw.
 - *An instance that gives its state can be tried like any other.* States may differ where results do not, as with a shifted mean. It is tried as the instance that it was derived from.
 

@@ -383,8 +383,9 @@ Trials::Outcome Trials::attempt(Law law, const Elements& elements, Bytes& earlie
     return outcome;
   }
   try {
-    // Where a product overflows depends on its grouping too.
-    if (has_overflowed_ || (has_rounded && is_rounding(claimed, one, other))) return {};
+    // Where a product overflows depends on its grouping too. But the identity regroups nothing.
+    if (has_overflowed_ ? law != Law::identity : has_rounded && is_rounding(claimed, one, other))
+      return {};
   } catch (const UserError&) {
     return {};  // Rounding decides even whether it has a result.
   }

@@ -373,6 +373,16 @@ TEST(LawsBeforeJob, OnlyARealOverflowExcusesADifference) {
     })" + kUnknownInput +
                    "print power_mean(a)"),
               HasSubstr("when parts are empty"));
+  EXPECT_THAT(fate(R"(
+    reduction log_sum(x: f64) {
+      state { top, total: f64 }
+      identity { top = -1e300 }
+      accumulate { let t = max(top, x); total = total * exp(top - t) + exp(x - t); top = t }
+      combine(right) { total += right.total * exp(right.top - top) }
+      finalize { return top + log(total) }
+    })" + kUnknownInput +
+                   "print log_sum(a)"),
+              HasSubstr("law-identity"));
   EXPECT_EQ(fate(R"(
     reduction gain(x: f64) commutative {
       state { total: f64 }
