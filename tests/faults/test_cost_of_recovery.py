@@ -179,3 +179,16 @@ def test_inputs_that_the_job_has_done_with_add_nothing_to_a_recovery(tessel):
         return count
 
     assert bytes_read_by_rank_0(501) - bytes_read_by_rank_0(1) < 10 * 500
+
+
+@pytest.mark.parametrize("count", [4, 7])
+def test_survivors_keep_their_tiles(tessel, count):
+    def ranks():
+        return {one["name"]: [worker["rank"] for worker in one["workers"]] for one in run.machines() if one["workers"]}
+
+    run = Run(tessel, "job", 1000, *machines(count))
+    before = ranks()
+    run.lose_a_machine()
+    after = wait_until(lambda: len(now := ranks()) == count and now.keys() != before.keys() and now, "the new workers")
+    assert sum(after.get(name) == own for name, own in before.items()) == count - 1
+    run.finish()

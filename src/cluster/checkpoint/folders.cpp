@@ -23,11 +23,13 @@ std::optional<OwnFolder> find_folder(const std::filesystem::path& directory) {
 
 void make_folders_only_with(const std::filesystem::path& file) { needed_file = file; }
 
-OwnFolder make_folder(const std::filesystem::path& directory) {
+OwnFolder make_folder(const std::filesystem::path& directory,
+                      const std::optional<OwnFolder>& earlier) {
   if (!needed_file.empty() && !status_if_present(needed_file))
     throw WorldError(needed_file.string() + " has been removed");
   OwnFolder folder = as_trouble([&] { return OwnFolder::make(directory); });
-  sync_ancestors(directory);
+  if (!earlier || !is_same_file(path_to(earlier->descriptor()), path_to(folder.descriptor())))
+    sync_ancestors(directory);
   return folder;
 }
 

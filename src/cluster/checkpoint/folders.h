@@ -14,8 +14,9 @@
 namespace tessel::checkpoint {
 
 std::optional<OwnFolder> find_folder(const std::filesystem::path& directory);
-/// Its name is synced.
-OwnFolder make_folder(const std::filesystem::path& directory);
+/// Its name is synced, unless it is still the folder that an `earlier` call gave.
+OwnFolder make_folder(const std::filesystem::path& directory,
+                      const std::optional<OwnFolder>& earlier = std::nullopt);
 /// From now on this process makes no folder unless that file is there. A node whose scratch is in
 /// its job's directory would otherwise undo `rm -r` of that. Call it before any thread starts.
 void make_folders_only_with(const std::filesystem::path& file);

@@ -79,7 +79,8 @@ void Store::put(SlotPair& pair, const std::string& value) {
 }
 
 void Store::write(const HardState& hard_state) {
-  make_folder(directory_);  // Its name must be synced, whoever has made it.
+  // Its name must be synced, whoever has made it.
+  synced_folder_ = make_folder(directory_, synced_folder_);
   // A lock may not reach other machines. But a node writes this at least twice before it holds a
   // copy, and of two that share the store only one can find its own value there the second time.
   if (hard_states_.has_another_writer()) {

@@ -47,6 +47,7 @@ class Store {
   std::filesystem::path directory_;
   SlotPair hard_states_, commits_;
   HardState hard_state_;
+  std::optional<OwnFolder> synced_folder_;  // It stays open, so that no other can have its inode.
 };
 
 /// It follows no link, which in a store that has been copied may lead to the original's stripes.

@@ -25,6 +25,11 @@ void Member::prepare(const Peer& coordinator, const Prepare& request) {
   phase_ = Phase::promised;
   world_.disk.write_hard_state(
       hard_state_, once_written([this, request](Disk::Written written) {
+        // Seating takes the first of a checkpoint's holdings for the tiles that this machine ran.
+        if (roster_.seats.contains(seat_) && seat_ < roster_.holders)
+          std::ranges::stable_partition(written.holdings, [&](const Holding& holding) {
+            return holding.tiles == roster_.tiles_of(seat_);
+          });
         const auto changes = job_ ? std::optional(job_->changes) : std::nullopt;
         world_.messenger.send(
             coordinator_, Promise{request.epoch, hard_state_.record, std::move(written.holdings),

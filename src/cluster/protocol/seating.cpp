@@ -39,7 +39,8 @@ std::optional<std::vector<int>> deal(const JobTerms& job,
 ///
 /// A machine holds two shares and a share has two holders, so they form rings, which losses break
 /// into chains. Each is followed from one end. Then every machine owns one of its shares and can
-/// guard the other, and only the ends of chains are left to newcomers.
+/// guard the other, and only the ends of chains are left to newcomers. A machine lists first the
+/// share that it owned. Starting from such a share leaves every survivor its own.
 void put_holders_first(Machines& machines, std::span<const CopySource> sources) {
   std::map<Peer, const NodeProfile*> unseated;
   for (const NodeProfile* machine : machines) unseated[machine->peer] = machine;
@@ -53,9 +54,13 @@ void put_holders_first(Machines& machines, std::span<const CopySource> sources) 
 
   std::map<TileRun, const NodeProfile*> owners;
   const auto is_unseated = [&](const NodeProfile* one) { return unseated.contains(one->peer); };
+  const auto owned = [&](const NodeProfile* one, TileRun share) {
+    return shares_of[one->peer].front() == share;
+  };
   const auto follow = [&](TileRun share) {
     while (!owners.contains(share)) {
       put_in_line(holders[share]);
+      std::ranges::stable_partition(holders[share], [&](auto* one) { return owned(one, share); });
       const auto owner = std::ranges::find_if(holders[share], is_unseated);
       if (owner == holders[share].end()) return;
       owners[share] = unseated.extract((*owner)->peer).mapped();
@@ -63,6 +68,9 @@ void put_holders_first(Machines& machines, std::span<const CopySource> sources) 
       share = both.front() == share ? both.back() : both.front();
     }
   };
+  for (const auto& [share, of_share] : holders) {
+    if (of_share.size() == 1 && owned(of_share[0], share)) follow(share);
+  }
   for (const auto& [share, of_share] : holders) {
     if (of_share.size() == 1) follow(share);
   }

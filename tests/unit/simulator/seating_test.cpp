@@ -59,5 +59,33 @@ TEST(Seating, ALossMovesLittleMoreThanTheTwoSharesThatWereLost) {
   }
 }
 
+TEST(Seating, ALossLeavesEverySurvivorItsTiles) {
+  for (int count : {2, 3, 4, 5, 8, 9, 33}) {
+    const JobTerms job{.processes = 2 * count, .tiles = 4 * count, .machines = count};
+    std::deque<NodeProfile> profiles;
+    Machines all;
+    for (int i = 0; i <= count; ++i) {
+      const std::string name = "node" + std::to_string(i);
+      all.push_back(&profiles.emplace_back(NodeProfile{.peer = name, .name = name}));
+    }
+    const Roster before = seat_machines(job, {}, all, {}, all.front()->peer)->roster;
+    for (int lost = 0; lost < count; ++lost) {
+      Machines living = all;
+      std::erase_if(living, [&](auto* one) { return one->peer == before.seats.at(lost).peer; });
+      std::vector<CopySource> sources;
+      for (int seat = 0; seat < count; ++seat) {
+        if (seat == lost) continue;
+        for (const TileRun tiles : {before.tiles_of(seat), before.guarded_by(seat)})
+          sources.push_back({before.seats.at(seat).peer, {}, tiles});
+      }
+      const Roster after =
+          seat_machines(job, {}, living, sources, before.seats.at(lost == 0).peer)->roster;
+      for (int seat = 0; seat < count; ++seat)
+        EXPECT_EQ(after.seats.at(seat).peer == before.seats.at(seat).peer, seat != lost)
+            << "seat " << seat << " of " << count << ", after losing " << lost;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tessel::protocol
