@@ -22,4 +22,4 @@ Remembering the inode's number alone would not do, since an erased disk gives nu
 
 The two changes are independent, and each row is one's gain. The syncs before depend on the depth of the scratch's path. No time was measured.
 
-**Next.** Every worker is still started again. The remaining syncs are of the hard state and of the new epoch's copies.
+**Next.** Every worker is still started again. The remaining 21 syncs were not traced.
