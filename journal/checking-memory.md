@@ -39,13 +39,13 @@ A short job pays more than 1%: it hashes its unchanging data at least twice, whi
 - **A check before the first `output` is too late.** The matrix is released as soon as the loop ends. So the last check is on leaving the outermost loop.
 - **Rank 0 may be ahead of the worker that finds the damage,** and print a wrong line that this worker does not know of. So the first line after a check waits for a round.
 - **A flipped exponent often fails an `assert` first,** and the user would be told of a mistake and resume from a doubtful save. So such an error is preceded by a check.
-- **A stop's save was not always checked,** which an independent check found: a flip, a stop and a resumption gave a wrong answer with no failure anywhere. The save that a stop finds under way may be staged already. So an unchecked save is never the last: the coordinator asks for one more, with `Gate::must_check`.
+- **A stop's save was not always checked,** which an independent check found: a flip, a stop and a resumption gave a wrong answer with no failure anywhere. The save that a stop finds under way may be staged already. So an unchecked save is never the last: the coordinator asks for one more, with `Gate::must_check`. A swap, and a restart for machines that have joined, wait for one too.
 - A panel's head has padding, which the bytes of an operator included. They must now be the same each time.
 
 ## What is not covered
 - Values that the loop changes, ghosts, and what the runtime derives and keeps: scatter schedules, copies of operands, pruned rows.
 - Data before its first seal, which is made when the first iteration ends. An array that the loop changes only now and then is sealed once two checks have seen one version of it, and is not checked again before it is overwritten. So one that an outer loop rebuilds is covered only in the middle of long inner loops.
-- A flip that is followed by a save that is not checked, and then by some other failure, or a swap, before the next check. The workers that had the evidence are gone. Only a job that cannot afford a check at every save is open to this.
+- A flip that is followed by a save that is not checked, and then by some other failure before the next check. The workers that had the evidence are gone. Only a job that cannot afford a check at every save is open to this.
 - Members check their copies at their own pace, so every save inside an `each` counts as unchecked.
 
 The manual names error-correcting memory as the assumption for all of these.

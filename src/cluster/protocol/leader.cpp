@@ -152,7 +152,7 @@ void Leader::release(const Report& recorded) {
   if (stopped_ || at_rest_) return;
   gate_ = pacer_.next_gate(gate_, saved_->iteration, pace_, double(now_) / ticks::second);
   gate_.saved_interim = saved_->interim;
-  gate_.must_check = stopping_for_ || wants_rest_;
+  gate_.must_check = stopping_for_ || wants_rest_ || now_ < checks_until_;
   if (wants_rest_) gate_.limit = gate_.next_save;
   since_save_ = 0;
   hastened_ = false;
@@ -196,6 +196,11 @@ void Leader::urge_if_overdue() {
   if (++*since_retime_ < std::max<std::int64_t>(patience, ticks::second)) return;
   gate_.is_overdue = true;
   order(Retime{gate_.next_save, gate_.limit, true});
+}
+
+bool Leader::has_checked_save() {
+  if (pace_.is_unchecked) checks_until_ = now_ + 3 * ticks::second;
+  return !pace_.is_unchecked;
 }
 
 void Leader::bring_to_rest() {
