@@ -137,7 +137,7 @@ def assert_ends_for_good(trial, *options):
 def test_a_job_never_goes_on_from_a_save_that_was_not_checked(tessel):
     """Its table takes far longer to hash than the iterations between two saves."""
     np.save(tessel.directory / "table.npy", np.ones(30_000_000))
-    more = 'm += table[k]\n if k == 1500 { write m to "early.npy" }'
+    more = 'm += table[k]\n if k == 1499 { write m to "early.npy" }'
     text = "input table: [0..?] f64\n" + loop(more=more, steps=1700)
     assert "early.npy" in assert_ends_for_good(Trial(tessel, text, "--set", "when=1499"), *MACHINES)
 
@@ -148,7 +148,8 @@ def test_a_stop_checks_its_last_save(tessel):
     text = "input table: [0..?] f64\n" + loop(more="m += table[k]\n assert linger(k) == 0", steps=1700)
     trial = Trial(tessel, text, "--set", "when=1499")
     job = tessel.start(*trial.command, "--output", "out", *MACHINES, "--job", "job")
-    wait_until((tessel.directory / "lingering").exists, "the flip")
+    # Now and then a regular check comes first, and ends the job in the same way.
+    wait_until(lambda: (tessel.directory / "lingering").exists() or job.process.poll() is not None, "the flip")
     job.process.send_signal(signal.SIGUSR1)
     assert "`b` was damaged" in job.wait(status=74).stderr
 
