@@ -69,8 +69,8 @@ class Traffic {
       bytes_[{"halo", instalment, from / a_machine_, to / a_machine_}] +=
           double(sizeof(double) * box.size());
     };
-    const auto portions =
-        dense::cut_into_instalments(layout_, {from, TileId(from + 1)}, faces, sizeof(double));
+    const auto portions = dense::cut_into_instalments(layout_, {from, TileId(from + 1)}, faces,
+                                                      sizeof(double), machines_);
     for (const dense::Portion& portion : portions) add(portion.instalment, portion.box);
     if (portions.empty())
       for (const dense::TileBox& face : faces) add(dense::kInstalments - 1, face.box);

@@ -2,12 +2,13 @@
 
 #include "base/kernel/ranges.h"
 #include "base/thresholds.h"
+#include "data/dense/instalments.h"
 
 namespace tessel::runtime {
 namespace {
 
-/// A worker that has fewer elements has only one slab, and so nothing to overlap.
-const std::int64_t kLeastElements = threshold<std::int64_t>(1 << 16, 0);
+/// Looking for what is final costs about a hundredth of a block's work.
+const std::int64_t kBlocksBetweenLooks = threshold<std::int64_t>(4, 1);
 
 /// Whether a sweep goes through its arrays in their own order.
 bool runs_forwards(const dense::Affine& anchor) {
@@ -72,7 +73,7 @@ bool EarlyHalos::is_shifted_next(const Instance* written) const {
 bool EarlyHalos::begin(const Binding& binding, std::span<Instance* const> arrays) {
   streams_.clear();
   if (worker_.team.endpoint().placement().machines() == 1 || sweep_.listed || !sweep_.anchor ||
-      binding.region().size() / worker_.team.size() < kLeastElements ||
+      !dense::can_hide_a_message(binding.region().size() / worker_.team.size()) ||
       !runs_forwards(binding.partition().anchor()))
     return false;
   for (std::uint32_t i = 0; i < sweep_.operands.size(); ++i) {
@@ -100,6 +101,8 @@ bool EarlyHalos::begin(const Binding& binding, std::span<Instance* const> arrays
 }
 
 void EarlyHalos::advance(const Binding& binding, const Binding::Share& share, std::int64_t blocks) {
+  const bool ends_tile = blocks == share.blocks.count();
+  if (blocks % kBlocksBetweenLooks != 0 && !ends_tile) return;
   for (const Stream& stream : streams_) {
     stream.halo->send_ahead(*stream.array, [&](TileId tile, const dense::Box& box) {
       if (tile != share.tile) return tile < share.tile;
@@ -107,7 +110,7 @@ void EarlyHalos::advance(const Binding& binding, const Binding::Share& share, st
     });
   }
   // Sockets hold only so much. This may also combine a scatter's elements, which can fail.
-  worker_.team.endpoint().progress();
+  if (blocks % dense::Blocks::kSlabBlocks == 0 || ends_tile) worker_.team.endpoint().progress();
   worker_.note_trap();
 }
 

@@ -6,7 +6,7 @@
 
 namespace tessel::runtime {
 
-/// Sends long halos to other machines while the sweep that computes them is still running. That is
+/// Sends halos to other machines while the sweep that computes them is still running. That is
 /// done for an array whose halo is certain to start before anything else can write to it.
 class EarlyHalos {
  public:

@@ -103,7 +103,7 @@ void Stages::add(const plan::Action& planned, Stage& stage) {
   if (!action.kernel && !std::holds_alternative<plan::Emit>(planned)) stage.in_any_order = false;
 }
 
-void Stages::run(const Binding& binding, const AfterSlab& after_slab) {
+void Stages::run(const Binding& binding, const AfterBlock& after_block) {
   begin(binding);
   const bool is_shared = binding.slabs() > 1 && binding.elements() >= kLeastForThreads;
   workspaces_used_ = is_shared ? worker_.workspaces.size() : 1;
@@ -111,7 +111,7 @@ void Stages::run(const Binding& binding, const AfterSlab& after_slab) {
   if (appender_ && appender_->is_hopeless()) return;
   if (appender_ && appender_->support()) return run_supported(binding);
   if (workspaces_used_ == 1) {
-    run_alone(binding, stages_, after_slab);
+    run_alone(binding, stages_, after_block);
   } else if (binding.shares().size() >= workspaces_used_ || in_any_order(stages_)) {
     run_together(binding, stages_);
   } else {
@@ -203,22 +203,20 @@ bool Stages::in_any_order(Pass pass) {
              pass, [](const Stage& stage) { return stage.follows_blocks && stage.in_any_order; });
 }
 
-void Stages::run_alone(const Binding& binding, Pass pass, const AfterSlab& after_slab) {
+void Stages::run_alone(const Binding& binding, Pass pass, const AfterBlock& after_block) {
   Workspace& workspace = worker_.workspaces.front();
   bool backwards = false;
   if (binding.slabs() > 1) {
     auto& ends = worker_.ended_at_start;
     bool& ended_at_start = ends[reinterpret_cast<std::uintptr_t>(&binding.layout()) % ends.size()];
-    backwards = ended_at_start = in_any_order(pass) && !ended_at_start && !after_slab;
+    backwards = ended_at_start = in_any_order(pass) && !ended_at_start && !after_block;
   }
   const auto shares = binding.shares();
   for (std::size_t i = 0; i < shares.size(); ++i) {
     const Binding::Share& share = shares[backwards ? shares.size() - 1 - i : i];
     const std::int64_t slabs = share.blocks.slabs();
-    for (std::int64_t slab = 0; slab < slabs; ++slab) {
-      run_slab(workspace, binding, pass, share, backwards ? slabs - 1 - slab : slab);
-      if (after_slab) after_slab(share, share.blocks.first_of_slab(slab + 1));
-    }
+    for (std::int64_t slab = 0; slab < slabs; ++slab)
+      run_slab(workspace, binding, pass, share, backwards ? slabs - 1 - slab : slab, after_block);
   }
 }
 
@@ -287,7 +285,8 @@ Box Stages::box_for(const Stage& stage, const Binding& binding, const Binding::S
 }
 
 void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
-                      const Binding::Share& share, std::int64_t slab) const {
+                      const Binding::Share& share, std::int64_t slab,
+                      const AfterBlock& after_block) const {
   workspace.boxes.resize(pass.size());
   for (std::size_t i = 0; i < pass.size(); ++i)
     if (!pass[i].follows_blocks) workspace.boxes[i] = box_for(pass[i], binding, share);
@@ -315,6 +314,7 @@ void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
       else if (skew_block(block, share.blocks.box(), pass[i].skew.ahead, workspace.boxes[i], moved))
         run_actions(workspace, binding, pass[i], share.tile, number, moved);
     }
+    if (after_block) after_block(share, number + 1);
   }
   close_lanes(workspace, pass, slab_states_.data() + (share.first_slab + slab) * slab_state_bytes_);
 }

@@ -24,11 +24,11 @@ class Stages {
 
   /// Is told how many of a share's blocks have been run, if one thread takes them all. It then
   /// takes them in order.
-  using AfterSlab = std::function<void(const Binding::Share&, std::int64_t blocks)>;
+  using AfterBlock = std::function<void(const Binding::Share&, std::int64_t blocks)>;
 
   Stages(Worker& worker, const plan::Sweep& sweep, BlockChooser chooser = {});
 
-  void run(const Binding& binding, const AfterSlab& after_slab = {});
+  void run(const Binding& binding, const AfterBlock& after_block = {});
   void finish_seams(const Binding& binding, std::uint32_t stage);
   void end();
 
@@ -65,14 +65,15 @@ class Stages {
   void begin(const Binding& binding);
   void begin_products(const Binding& binding);
   void lay_out(Workspace& workspace, const Binding& binding) const;
-  void run_alone(const Binding& binding, Pass pass, const AfterSlab& after_slab);
+  void run_alone(const Binding& binding, Pass pass, const AfterBlock& after_block);
   void run_together(const Binding& binding, Pass pass);
   void run_supported(const Binding& binding);
   /// If the stage has columns, the box may be no larger than a block.
   void run_on(const dense::Box& box, Workspace& workspace, const Binding& binding,
               const Stage& stage, const Binding::Share& share) const;
   void run_slab(Workspace& workspace, const Binding& binding, Pass pass,
-                const Binding::Share& share, std::int64_t slab) const;
+                const Binding::Share& share, std::int64_t slab,
+                const AfterBlock& after_block = {}) const;
   void open_lanes(Workspace& workspace, Pass pass) const;
   void close_lanes(Workspace& workspace, Pass pass, char* states) const;
   void append_states(Pass pass, TileId tile, const char* states) const;

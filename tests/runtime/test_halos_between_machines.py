@@ -25,7 +25,7 @@ iterate k in 0..10 {
 """
 
 
-@pytest.mark.parametrize("n, processes, machines", [(96, 3, 3), (12, 40, 5)], ids=["long", "short"])
+@pytest.mark.parametrize("n, processes, machines", [(96, 3, 3), (68, 8, 8), (12, 40, 5)], ids=["long", "middling", "short"])
 def test_the_answer_is_that_of_one_machine(tessel, n, processes, machines):
     def run(*where):
         job = tessel.directory / f"job-{len(where)}"

@@ -1,5 +1,9 @@
 #include "data/dense/instalments.h"
 
+#include <algorithm>
+#include <array>
+#include <numeric>
+
 #include "base/thresholds.h"
 #include "data/dense/blocks.h"
 
@@ -8,8 +12,14 @@ namespace {
 
 /// A message costs about as much as copying this does, whatever its length.
 const std::size_t kLeastBytes = threshold<std::size_t>(48 << 10, 16);
+/// A link of 25 Gb/s carries this in about a microsecond, so sending less ahead is not worth a
+/// call.
+const std::size_t kLeastBytesAhead = threshold<std::size_t>(2 << 10, 8);
+/// With fewer, a link is seldom the limit, and the further messages cost up to 7%
+/// (journal/faces-that-leave-early.md).
+const int kManyMachines = threshold(8, 2);
 /// A box is halved so often at most.
-constexpr int kMostHalvings = 4;
+constexpr int kMostHalvings = 5;
 
 /// How far its worker's sweep has got when it comes to each position of a tile.
 struct Walk {
@@ -44,27 +54,34 @@ void cut(const Walk& walk, std::size_t of, const Box& box, int halvings,
 
 }  // namespace
 
-std::vector<Portion> cut_into_instalments(const Layout& layout, TileRun tiles,
-                                          std::span<const TileBox> boxes,
-                                          std::size_t element_bytes) {
-  std::size_t unsent = 0;
-  for (const TileBox& part : boxes) unsent += part.box.size() * element_bytes;
-  if (unsent < kLeastBytes) return {};
+bool can_hide_a_message(std::int64_t elements) {
+  return elements >= threshold<std::int64_t>(1 << 16, 0);
+}
 
+std::vector<Portion> cut_into_instalments(const Layout& layout, TileRun tiles,
+                                          std::span<const TileBox> boxes, std::size_t element_bytes,
+                                          int machines) {
+  constexpr int kLast = kInstalments - 1;
+  if (!can_hide_a_message(layout.region().size() / layout.tiles() * tiles.size())) return {};
   std::vector<Portion> portions;
   for (std::size_t i = 0; i < boxes.size(); ++i) {
     const auto& [tile, box] = boxes[i];
     const Blocks blocks(layout.box(tile), /*ordered=*/false, layout.grain(tile));
     cut({blocks, tile - tiles.begin, tiles.size()}, i, box, kMostHalvings, portions);
   }
-  for (int k = 0; unsent > 0; ++k) {
-    std::size_t bytes = 0;
-    for (const Portion& portion : portions)
-      if (portion.instalment == k) bytes += portion.box.size() * element_bytes;
-    if (bytes >= std::min(kLeastBytes, unsent)) {
-      unsent -= bytes;
+  std::array<std::size_t, kInstalments> bytes{};
+  for (const Portion& portion : portions)
+    bytes[portion.instalment] += portion.box.size() * element_bytes;
+  std::size_t ahead = std::reduce(bytes.begin(), bytes.begin() + kLast);
+  const std::size_t least = machines >= kManyMachines ? kLeastBytesAhead : kLeastBytes;
+  if (ahead < least) return {};
+
+  for (int k = 0; k < kLast; ++k) {
+    if (bytes[k] >= std::clamp(ahead, least, kLeastBytes)) {
+      ahead -= bytes[k];
       continue;
     }
+    bytes[k + 1] += bytes[k];
     for (Portion& portion : portions)
       if (portion.instalment == k) ++portion.instalment;
   }

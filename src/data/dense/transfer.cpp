@@ -117,8 +117,9 @@ void Transfer::plan_instalments(collectives::Team& team, const Layout& layout,
       if (!endpoint_->is_near(rank))
         for (const Part& part : message.parts)
           boxes.push_back({part.source_tile, part.echo.source});
-      const std::vector<Portion> portions = cut_into_instalments(
-          layout, team.ownership().tiles_of(sender_for(rank)), boxes, element_bytes);
+      const std::vector<Portion> portions =
+          cut_into_instalments(layout, team.ownership().tiles_of(sender_for(rank)), boxes,
+                               element_bytes, endpoint_->placement().machines());
       for (const auto& [of, box, instalment] : portions) {
         const Part& part = message.parts[of];
         cut[instalment][rank].add({part.echo.from(box), part.source_tile, part.target},

@@ -45,8 +45,8 @@ class Transfer {
 
   /// `requests` has all of this worker's, and at least those of others that concern its tiles. Any
   /// two workers list a worker's requests in the same order. Without a `census`, planning sends
-  /// nothing and every message goes straight to its worker, which suits a few neighbours. Long ones
-  /// for other machines then go in instalments (instalments.h).
+  /// nothing and every message goes straight to its worker, which suits a few neighbours. Those for
+  /// other machines may then go in instalments (instalments.h).
   Transfer(collectives::Team& team, const Layout& layout, const Format& format,
            std::span<const Request> requests, Census* census = nullptr);
 

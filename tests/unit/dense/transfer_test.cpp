@@ -1,9 +1,12 @@
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "comm/collectives/setup.h"
 #include "data/dense/blocks.h"
 #include "data/dense/halo.h"
 #include "data/dense/indirect.h"
+#include "data/dense/instalments.h"
 #include "samples.h"
 #include "support/workers.h"
 
@@ -94,6 +97,33 @@ TEST(Halo, SendsMostOfItsBytesWhileTheArrayIsBeingWritten) {
     }
     EXPECT_GT(collectives::sum_of_all(team, 3 * early - 2 * all), 0);
   });
+}
+
+TEST(Halo, AmongManyMachinesSendsAheadAllOfAFaceThatIsReadyBeforeTheLastEighth) {
+  const Layout layout = Layout::balanced(Region::of({128, 128, 128}), 8);
+  const Box tile = layout.box(TileId(0));
+  Box side = tile;
+  side.high[2] = side.low[2] + 1;
+  const auto elements_by_instalment = [&](const Box& face, int machines) {
+    std::map<int, std::int64_t> elements;
+    for (const Portion& portion : cut_into_instalments(
+             layout, {TileId(0), TileId(1)}, std::array{TileBox{TileId(0), face}}, 8, machines))
+      elements[portion.instalment] += portion.box.size();
+    return elements;
+  };
+  using Elements = std::map<int, std::int64_t>;
+  EXPECT_EQ(elements_by_instalment(side, 8),
+            (Elements{{6, side.size() * 7 / 8}, {7, side.size() / 8}}));
+  EXPECT_EQ(elements_by_instalment(side, 2), Elements{});
+
+  Box first = tile;
+  first.high[0] = first.low[0] + 1;
+  first.high[1] = first.low[1] + 8;
+  EXPECT_EQ(elements_by_instalment(first, 8), (Elements{{0, first.size()}}));
+  Box last = first;
+  last.high[0] = tile.high[0];
+  last.low[0] = tile.high[0] - 1;
+  EXPECT_EQ(elements_by_instalment(last, 8), Elements{});
 }
 
 TEST(Halo, ThatLastsSendsOneMessageToEachMachine) {
