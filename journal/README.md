@@ -65,6 +65,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Generated sparse kernels](generated-sparse-kernels.md) | One loop nest for any types, reduction or mask |
 | [The fused normal product](fused-normal-product.md) | One kernel uses each row for both `A` and its transpose, and the sums are sent at once |
 | [Blocks sized by their nonzeros](fine-blocks.md) | Reading `A` once gained nothing until the blocks were small. Also, taking blocks from late workers |
+| [Early workers take chunks from late ones](stealing-chunks.md) | *Built, and not kept.* Stealing gains 4% on `rays`, and making it possible costs 24%. A copy of the slots costs 11%. Also, a design for one meeting an iteration |
 | [What a statement may cost](what-stays-sparse.md) | A third of 70 small programs went dense or sent too much, and most no longer do |
 | [Merges, masks and arrays that fill up](measured-density.md) | Sums of shifted sparse arrays are one merge, a mask skips a matrix's rows, and an array that fills up becomes dense. Products with many vectors gained little |
 | [Moving nonzeros once](moving-nonzeros-once.md) | Placing a matrix takes 2.1 times its file in memory, where it took 3.5 |
@@ -89,6 +90,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [One-off routing](one-off-routing.md) | Keyed reductions, scans and look-ups now use that plan too. Four ways to run a sparse statement remain |
 | [What crosses between machines](crossings.md) | Fewer and cheaper messages between two machines. The aim of one hop between them for each round was missed |
 | [An iteration across many machines](across-machines.md) | Fewer steps for a long round, and halos in instalments or joined. Half of MPI's time on 64, the full size on 96; weak scaling missed |
+| [Faces that leave while the sweep runs](faces-that-leave-early.md) | 71% of a halo at 64,000 tiles, for 40%. By itself that gains 1 to 2% in the model |
 | [Lending cores](lending-cores.md) | Built, and removed |
 | [Trading cores](trading-cores.md) | Matching heavy tiles to fast processors gained 3% at most, and was not kept |
 | [When other programs take the cores](giving-way.md) | A machine's workers come unpinned and sleep early, together: 0.2 of MPI's time |
