@@ -38,6 +38,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Window sums](window-sums.md) | A short sum over a window is written out as a stencil |
 | [A loop IR](loop-ir.md) | Loops are optimised as instructions, where they had been pasted together as strings |
 | [Remembered rows, and four cliffs](remembered-rows.md) | Long calls that ignore an index, loops over rows, ragged rows, and look-ups in large tables |
+| [Fetching only the rows that are read](fetching-only-the-rows-read.md) | A look-up in a table that changes sends 7 MB in place of 13 GB |
 | [Straight code](straight-code.md) | Branches removed in the loop IR, interiors without border tests, and equivalent spellings |
 | [Loops that carry a dependence](private-loops.md) | One kernel for the whole nest. Fast sweeping goes from 1,300 times the time of C++ to between 1.1 and 1.6 |
 | [Short rows and long shifts](short-rows-and-long-shifts.md) | Halos are sized at launch, short rows run as one long one, and fusion is measured on every program |

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "base/errors.h"
 #include "base/kernel/ranges.h"
 #include "comm/collectives/setup.h"
@@ -232,16 +234,47 @@ void Binding::bind_operands(bool shares_moved, std::span<Instance* const> arrays
   }
 }
 
+std::vector<Picker> Binding::pickers_of(std::uint32_t operand,
+                                        std::span<Instance* const> arrays) const {
+  std::vector<Picker> pickers;
+  for (const std::uint32_t i : operands_[operand].picked_by()) {
+    if (!is_dense(i, arrays)) return {};
+    const dense::Array& array = *arrays[i]->dense;
+    Picker& picker =
+        pickers.emplace_back(Picker{{array.version(), array.format().border_value, indices_[i]},
+                                    std::vector<dense::Patch>(boxes_.size())});
+    for (const Share& share : shares_) {
+      const std::size_t own = share.tile - worker_.team.own_tiles().begin;
+      dense::Patch& view = picker.views[own];
+      view.origin = std::uintptr_t(operands_[i].origin(own, array));
+      std::ranges::copy(share.views[i].step, view.step.begin());
+      view.element_bytes = std::int64_t(array.element_bytes());
+    }
+  }
+  return pickers;
+}
+
 void Binding::open(std::span<Instance* const> arrays) {
+  const auto is_picked = [&](std::uint32_t i) { return !operands_[i].picked_by().empty(); };
   for (Workspace& workspace : worker_.workspaces) workspace.memo.forget();
   for (auto& [i, expansion] : expanded_) expansion.fetch(worker_.team, partition_, *arrays[i]);
   worker_.team.endpoint().send_together([&] {
     for (std::uint32_t i : with_ghosts_) worker_.instances.start_halo(*arrays[i]);
-    for (std::uint32_t i : fetched_) operands_[i].start_fetch(worker_.team, *arrays[i]->dense);
+    for (std::uint32_t i : fetched_)
+      if (!is_picked(i)) operands_[i].start_fetch(worker_.team, *arrays[i]->dense);
   });
   for (std::uint32_t i : with_ghosts_) Instances::finish_halo(*arrays[i]);
   for (std::uint32_t i : written_) Instances::finish_halo(*arrays[i]);
-  for (std::uint32_t i : fetched_) operands_[i].finish_fetch();
+  for (std::uint32_t i : fetched_)
+    if (!is_picked(i)) operands_[i].finish_fetch();
+
+  // The subscripts are here now, and say which rows of the large tables are read.
+  auto picked = fetched_ | std::views::filter(is_picked);
+  for (std::uint32_t i : picked)
+    operands_[i].pick_rows({worker_.team, partition_, boxes_}, *arrays[i]->dense,
+                           pickers_of(i, arrays));
+  for (std::uint32_t i : picked) operands_[i].start_fetch(worker_.team, *arrays[i]->dense);
+  for (std::uint32_t i : picked) operands_[i].finish_fetch();
 
   const TileId first_tile = worker_.team.own_tiles().begin;
   for (const Share& share : shares_)

@@ -88,6 +88,8 @@ class Binding {
   void refuse_strays(std::span<Instance* const> arrays) const;
   void share_out();
   void bind_operands(bool shares_moved, std::span<Instance* const> arrays);
+  /// Of a table. None if one of them is expanded.
+  std::vector<Picker> pickers_of(std::uint32_t operand, std::span<Instance* const> arrays) const;
   dense::Box between_neighbours(TileId tile) const;
   const plan::Skew& skew_of(std::uint32_t operand) const {
     return sweep_.stages[sweep_.operands[operand].stage].skew;

@@ -29,6 +29,46 @@ Operands::Operands(Writer& writer, const Region& region, std::span<const Task> t
     return use.writes || access(use.element).subscripts.back().offset.constant == 0;
   });
   for (Use& use : uses_) assign(use);
+  for (const Use& use : uses_)
+    if (is_table(use.element)) operands_[use.reference.operand].picked_by = pickers_of(use, tasks);
+}
+
+std::optional<std::uint32_t> Operands::picker_of(const Expr& position) const {
+  if (position.op != Op::subtract) return std::nullopt;
+  const Expr& check = position.operands[0];
+  if (check.op != Op::within || !same(check.operands[1], position.operands[1])) return std::nullopt;
+  const Expr& index = check.operands[0];
+  const Expr& subscript = index.op == Op::convert ? index.operands[0] : index;
+  const auto use =
+      std::ranges::find_if(uses_, [&](const Use& u) { return same(u.element, subscript); });
+  if (use == uses_.end() || !subscript.type.is_integer() || use->guarded ||
+      use->reference.distance != 0 || in_registers_.contains(array_of(subscript)))
+    return std::nullopt;
+  return use->reference.operand;
+}
+
+std::vector<std::uint32_t> Operands::pickers_of(const Use& table,
+                                                std::span<const Task> tasks) const {
+  const plan::Operand& operand = operands_[table.reference.operand];
+  const Array& array = writer_.program.arrays[operand.access.array];
+  if (operand.anywhere.empty() || operand.packed ||
+      constant_of(array.border) != int(Border::none) ||
+      !array.region.axes[operand.anywhere.front()].unit_stride)
+    return {};
+  std::set<std::uint32_t> pickers;
+  int other_uses = 0;
+  const auto note_use = [&](const Expr& part) {
+    if (part.op == Op::element && same(part, table.element)) ++other_uses;
+    if (part.builtin != Builtin::look_up || !same(part.operands[0], table.element)) return;
+    if (const auto picker = picker_of(part.operands[1 + operand.anywhere.front()])) {
+      pickers.insert(*picker);
+      --other_uses;
+    }
+  };
+  for (const Task& task : tasks)
+    for (const Expr* value : values_of(task)) walk(*value, note_use);
+  if (other_uses > 0) return {};
+  return {pickers.begin(), pickers.end()};
 }
 
 bool Operands::follows_lead(std::uint32_t operand) const {

@@ -34,7 +34,7 @@ TESSEL_MEMBERS(Integer, constant, slot)
 TESSEL_MEMBERS(Subscript, offset, factors)
 TESSEL_MEMBERS(Access, array, subscripts)
 TESSEL_MEMBERS(Operand, access, reads, writes, before, after, guarded, span, anywhere, stage,
-               packed, name, is_snapshot)
+               packed, name, is_snapshot, picked_by)
 TESSEL_MEMBERS(Compute, kernel)
 TESSEL_MEMBERS(Accumulate, reduction, inputs)
 TESSEL_MEMBERS(Group, reduction, inputs, target, key)
