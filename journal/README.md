@@ -207,6 +207,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [An oracle in NumPy](numpy-oracle.md) | Random programs are checked by something that shares no code with us |
 | [Checking the promises](checking-the-promises.md) | A check that was written from the documents alone, and what it found that the protocol's own tests had missed |
 | [The bugs, by cause](bugs/README.md) | One file for each, and why the old tests missed each kind |
+| [Trying the rules](trying-the-rules.md) | What independent trials of the rules that replaced the guesses found |
 | [Limits that have no cure](limits-that-have-no-cure.md) | Six known issues were checked again, and moved to the manual |
 | [The size of the source](the-size-of-the-source.md) | It was not to grow, and grew by over a quarter. The design's counts, and a newcomer's trial |
 | [Loosened fault tests](loosened-fault-tests.md) | Of eleven, most are put back or replaced, and each of the others has its reason |

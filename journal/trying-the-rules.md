@@ -1,0 +1,13 @@
+# Trying the rules that replaced the guesses
+
+Most earlier fixes had made new bugs, so each rule was tried on the real programs by a model that had not written it. Most trials took five to fifteen minutes, which is less than the half hour that was asked for.
+
+| Rule | Tried | Found |
+|---|---|---|
+| [`glob` lists only inputs](glob-lists-only-inputs.md) | 23 layouts of patterns, links, bindings, members and computed paths, each run twice, interpreted and compiled | No wrong value. With a link that leads to the outputs only once they exist, or lies in the middle of a pattern, the first run is right and the second is refused |
+| [A job only moves forward](only-forward.md) | [One machine against two](one-machine-against-two.md), and 15 stories with tunables | No wrong value. Two differences of status were mended, and two are documented |
+| [One field or all](one-field-or-all.md) | 889 generic functions | Five ways to get the total of all fields without a `let`. Two are closed, and three are named totals, which the manual defines |
+| [Laws by default](laws-by-default.md) | 17 lawful and 12 faulty reductions, on an input and on a solver's result | No false refusal. Two faults were missed, and both are now found: one in numbers near 1e-30, and one that shows only after 100 elements |
+| [Hashes](checking-memory.md) | A bit flipped in every copy of a value in one worker, in 10 programs, without a job, with one, and on two machines | All 30 were noticed. Nine recovered, 20 ended with 75 and were right when run again, and an `each` on two machines ended with 74 |
+| [Tables](fewer-guesses-about-files.md) | 51 tables | `1.250` was still read beside `1 234,5`, `,5` and a typographic minus; mended. An empty first line above a single column is no row, as the manual now says |
+| [Kept states](kept-states.md) | 31 programs, with a reduction whose order shows | No wrong value. A file does not record its reduction, as the manual now says |
