@@ -124,9 +124,10 @@ def rehearse(tessel: Tessel, machines: int, patience: float, slower: float) -> N
     coordinator, others = roles(tessel)
     for losses, name in enumerate(["a node", "the coordinator"], 1):
         note_use()
+        resumptions = len(events_in(events, "resumed"))  # A busy host may have caused some.
         os.killpg(others[len(others) // 2] if losses == 1 else coordinator, signal.SIGKILL)
         began, before = time.monotonic(), network_counts()
-        phase(f"without {name}", "resumed", losses)
+        phase(f"without {name}", "resumed", resumptions + 1)
         phase("two saves", "saved", len(events_in(events, "saved")) + 2)
     tessel("stop", "job", timeout=patience)
     run.wait(75, timeout=patience)
