@@ -130,7 +130,8 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Checking data in memory](checking-memory.md) | What a loop does not change is hashed at each save, for under 0.5% of the main job's time |
 | [Keeping operators and inputs](kept-operators.md) | They are optional parts of a checkpoint, which either copy may lack, so the protocol is unchanged |
 | [What is left of a recovery](what-is-left-of-a-recovery.md) | Optional parts are fetched in the background, and spares' room is measured beforehand. Surviving workers are still not kept alive |
-| [Stragglers](stragglers.md) | Each machine is compared with the median one, and is swapped once it has cost as much as a restart |
+| [Stragglers](stragglers.md) | Each machine is compared with the median one, and is swapped once it has cost as much as a restart. *Accounts have since replaced its rule* |
+| [Sick machines](sick-machines.md) | One account of what each machine has cost decides who works. Two must agree on a silence, and a lost mount is waited for |
 | [A job that nobody watches](unattended-jobs.md) | Emptied scratch is repaired, SIGTERM saves first, more kinds of bad machine are noticed, and starting costs in proportion to the machines |
 
 ## Starting, steering and storing a job

@@ -83,9 +83,9 @@ bool Accounts::is_last_resort(const std::string& machine) const {
   return of(machine).total_s() >= recovery_s();
 }
 
-/// TCP sends a lost packet again after 0.2 s, and once more after 0.6 s.
+/// A machine that stands still for 0.7 s at a time is slow, and not dead.
 double Accounts::patience_s() const {
-  constexpr double kLeastS = 0.7, kMostS = 5;
+  constexpr double kLeastS = 0.9, kMostS = 5;
   return std::min(std::max(kLeastS, restart_s_ / 4) * std::exp2(false_alarms_), kMostS);
 }
 

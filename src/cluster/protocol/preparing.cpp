@@ -122,7 +122,8 @@ Circumstances Coordinator::circumstances() const {
       .damaged = damaged_,
       .is_contested = quiet < ticks::refusals && std::ranges::any_of(arrivals_.refusals, is_recent),
       .has_missed_saves = may_lack_a_save(),
-      .may_shrink = job_.may_shrink && occasion_ >= Occasion::succession,
+      .may_shrink = job_.may_shrink && (occasion_ >= Occasion::succession ||
+                                        (occasion_ == Occasion::restart && pause_)),
       .last_resorts = std::move(last_resorts)};
 }
 

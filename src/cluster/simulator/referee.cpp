@@ -47,6 +47,10 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::span<const Parti
     workers += adopt.roster.ranks_of(number).size();
   require(least_processes_ <= workers && workers <= processes_,
           "an epoch has {} of the {} processes", workers, processes_);
+  const int holders = adopt.roster.holders, machines = adopt.job.machines;
+  require(
+      workers == processes_ || (holders < machines && workers >= holders * (processes_ / machines)),
+      "an epoch has shrunk to {} processes on {} machines", workers, holders);
 
   EpochFacts& epoch = epochs_[adopt.roster.epoch];
   for (const Participant& holder : seats.first(adopt.roster.holders))
