@@ -31,7 +31,7 @@ which a dead peer never causes. That deleted the rule of ignoring losses for 20 
 for a true 0.42, so the machine was still never swapped. An iteration now counts as two trips.
 
 ## Silence
-After 0.6 s without an answer the coordinator has the machine's partner and ward ping it. If one gets no answer in 0.9 s, and its own workers end no iteration meanwhile, the machine is given up.
+After 0.5 s without an answer the coordinator has the machine's partner and ward ping it. If one gets no answer in 0.9 s, and its own workers end no iteration meanwhile, the machine is given up.
 The heirs do the same for the coordinator, and the others follow an heir only if they too have heard nothing. The 0.9 s grow to a quarter of a recovery, and double with each machine that comes back.
 Without a spare there is no haste. Spares are probed too, so a dead one no longer holds up a recovery for 5 s.
 
@@ -53,7 +53,38 @@ That costs one `poll` of the mount table for each look. A mount that is hidden b
 An epoch's roster may have fewer processes than the job. Nothing else was needed, since a checkpoint already resumes on any number. With one tile for each process, the loss of one machine halves the speed.
 
 ## Measured
-TABLE
+`bench/failures/goodput.py`: the speed in the minute after the first fault. The host had a load of 140 to 300 on 32 cores, which lengthens recoveries and blurs each figure by about three points.
+The old build ran once, and the new one three times, with probes 0.1 s quicker than they are now. All bytes were equal. Misses are in bold.
+
+| Failure | Target | 0.3.0 | Median | Each run |
+|---|--:|--:|--:|---|
+| none | 96% | 101% | 99% | 97%, 101%, 99% |
+| kill | 96% | 95% | 96% | 97%, 96%, 96% |
+| power | 96% | 88% | **95%** | 93%, 95%, 95% |
+| power-coordinator | 96% | 90% | **95%** | 93%, 95%, 96% |
+| freeze | 96% | 88% | 96% | 98%, 96%, 95% |
+| kill-5s | 90% | 87% | **81%** | 83%, 81%, 81% |
+| rack | 90% | 86% | 98% | 97%, 98%, 98% |
+| second-loss | 90% | 81% | 98% | 90%, 98%, 98% |
+| dead-spares | 90% | 98% | 103% | 98%, 103%, 104% |
+| half-speed | 90% | 57% | 91% | 91%, 93%, 90% |
+| tenth-speed | 90% | 77% | 94% | 89%, 94%, 94% |
+| slow-memory | 90% | 59% | 94% | 94%, 95%, 92% |
+| flap-freeze | 90% | 65% | 100% | 98%, 100%, 100% |
+| flap-link | 90% | 66% | 98% | 98%, 100%, 95% |
+| narrow-link | 90% | 73% | **87%** | 87%, 82%, 87% |
+| slow-disk | 90% | 84% | **89%** | 89%, 89%, 87% |
+| stalling-disk | 90% | 78% | 90% | 94%, 89%, 90% |
+| hung-disk | 90% | 71% | **88%** | 86%, 88%, 88% |
+| oom-killer | 90% | 86% | 98% | 92%, 98%, 98% |
+| file-server-kill | 90% | 36% | 99% | 106%, 98%, 99% |
+| unmount | 90% | ends | 103% | 103%, 100%, 104% |
+| hung-worker | 75% | 0% | 82% | 82%, 82%, 79% |
+| lemon | 75% | 55% | 89% | 89%, 85%, 89% |
+| no-spare-resize | 60% | 44% | 95% | 96%, 95%, 95% |
+
+`kill-5s` looks worse than before. But with the two builds side by side, a recovery took 0.2 to 0.9 s in both, so we take it for the load; it needs a quiet host.
+The accounts alone, before the probes, gave 90% for `flap-freeze`, 88% for `flap-link` and 77% for `lemon` in single runs. The other slow machines owe nothing to the probes.
 
 ## Tests that changed
 | Check | Now | Why |

@@ -14,7 +14,7 @@ namespace ticks {
 
 inline constexpr int second = 10;
 inline constexpr int heartbeat = 3;  // Between heartbeats.
-inline constexpr int overdue = 6;    // A peer not heard for this long is probed. See lookout.h.
+inline constexpr int overdue = 5;    // A peer not heard for this long is probed. See lookout.h.
 inline constexpr int recent = 15;    // A peer heard within this is taken to be alive.
 inline constexpr int silence = 50;   // A peer not heard for this long is given up.
 inline constexpr int sleep = 35;     // A node that gets no tick for so long may have been given up.
