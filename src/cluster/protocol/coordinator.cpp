@@ -115,6 +115,7 @@ void Coordinator::receive(const Peer& from, Message message) {
         // The sender may soon find its own coordinator dead, and know more than these disks do.
         arrivals_.refusals[from] = now_;
         clients_.detach(from);
+        if (leader() && leader()->is_holder(from)) accounts_.note_false_alarm();
         drop(from, "has left");
       },
       [&](auto&) {
