@@ -196,7 +196,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Other figures at 0.2.0](figures-at-0.2.0.md) | Reductions, the parts of an inversion, and ten untuned programs, against their twins |
 | [Separate machines](separate-machines.md) | What simulated machines had hidden |
 | [Scaling at 0.1.0](scaling-at-0.1.0.md) | The runs behind the earlier page on scaling |
-| [A model of the whole command](the-whole-command.md) | Counts and a replay put 0.3.0 at four minutes on 2,000 machines, most of it in opening files |
+| [A model of the whole command](the-whole-command.md) | Counts and a replay put 0.3.0 at four minutes on 2,000 machines, most of it in opening files. It is now 83 s, and the disk decides |
 | [The file system at 64,000 workers](one-client-a-machine.md) | 117 requests for each worker became 3.75; each byte is read once, and hashed as it is written |
 | [The fastest network](the-fastest-network.md) | Nodes prove a faster network before the coordinator moves the data to it |
 | [What real sites set](real-sites.md) | `ulimit`, control groups, and Slurm's inherited and hidden settings |

@@ -37,3 +37,23 @@ The coordinator's processor time is no true count: it was 3.0 ms for each machin
 An independent prototype of the replay gave 6.8 ms and a weak efficiency of 66% for 0.3.0, where this gives 6.7 and 65%.
 
 **A wrong guess.** We had reckoned that 12% of a halo leaves while the sweep runs, from the mean face of 37 KB against the 48 KB that an instalment needs. The real cuts give 40%, since many faces are far above the mean.
+
+## Each term's distance from its limit
+Modelled seconds on 2,000 machines. The target is 60, and **is missed**. The last column of counts was taken at a load of about 150, which inflates the coordinator's time.
+
+| Term | 0.3.0 | With [the work on files](one-client-a-machine.md) | At 20ef98c1, with the halo of 6bc21143 | Limit |
+|---|--:|--:|--:|--:|
+| Start | 7.3 to 13.8 | 9.7 | 3.7 | 1.0 |
+| Opens | 150.1 | 6.6 | 6.6 | 0 |
+| Reading | 3.4 | 1.3 | 1.3 | 1.0 |
+| Iterations | 54.8 | 54.8 | 52.2 | 30.1 |
+| Saves | 12.8 | 12.8 | 15.4 | 0 |
+| Writing | 6.4 | 3.3 | 3.3 | 3.2 |
+| **In all** | **235 to 241** | **88.5** | **82.5** | **35.4** |
+| A recovery from silence | 6.5 | 7.4 | 4.0 | 0.7 |
+| Weak efficiency | 65% | 65% | 69% | |
+
+With the files directly under the server's root, 0.3.0's opens come to 81 s and its whole to 169.
+
+**The disk decides now.** A save takes the fullest machine 208 ms, which holds an iteration to 8.3 ms however fast it computes: the 2.6 s that the earlier halo gained went straight into waiting for saves.
+So fewer bytes in a save come next, and only then the nodes' noise and the busiest station. For 60 s, with the other terms as they are, a save must take under 138 ms and an iteration under 5.5.
