@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/thresholds.h"
-#include "comm/collectives/all_to_all.h"
+#include "comm/collectives/setup.h"
 
 namespace tessel::runtime {
 namespace {
@@ -81,6 +81,16 @@ void request_rows(const PickedRows::Setting& setting, const PickedRows::Reader& 
   }
 }
 
+/// Whether, over all workers, a second plan and its messages would spare too little. Collective.
+bool leave_little_out(const PickedRows::Setting& setting, std::span<const Request> requests) {
+  const std::int64_t kLeastPartSpared = threshold<std::int64_t>(8, 1024);
+  std::int64_t surplus = 0;
+  for (const PickedRows::Reader& reader : setting.readers)
+    surplus += reader.needed.size() - reader.needed.size() / kLeastPartSpared;
+  for (const Request& request : requests) surplus -= request.box.size();
+  return collectives::sum_of_all(setting.team, surplus) < 0;
+}
+
 /// Adds the other workers' requests for this one's elements.
 void share_requests(collectives::Team& team, const dense::Layout& layout,
                     std::vector<Request>& requests) {
@@ -110,7 +120,8 @@ bool PickedRows::update(const Setting& setting, std::span<const Picker> pickers,
   const auto is_written = [](const Picker& picker) { return picker.values.version != 0; };
   const bool have_lasted = std::ranges::all_of(pickers, is_written) &&
                            std::ranges::equal(pickers, seen_, {}, &Picker::values);
-  if (have_lasted && transfer_) return false;
+  if (have_lasted && (transfer_ || names_most_)) return false;
+  names_most_ = false;
   seen_.clear();
   for (const Picker& picker : pickers) seen_.push_back(picker.values);
   const bool lack_rows = transfer_.has_value();
@@ -120,6 +131,8 @@ bool PickedRows::update(const Setting& setting, std::span<const Picker> pickers,
 
   std::vector<Request> requests;
   for (const Reader& reader : setting.readers) request_rows(setting, reader, pickers, requests);
+  names_most_ = leave_little_out(setting, requests);
+  if (names_most_) return lack_rows;
   share_requests(setting.team, setting.table.layout(), requests);
   transfer_.emplace(setting.team, setting.table.layout(), setting.table.format(), requests,
                     &setting.census);

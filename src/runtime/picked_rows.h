@@ -46,8 +46,9 @@ class PickedRows {
   static bool could_pay(double table_bytes, int workers);
 
   /// Chooses how the next fetch goes: by rows, unless `are_current` says that the copies have the
-  /// table's present values, or the subscripts are both new and many. Without pickers it brings
-  /// everything. Returns whether the copies may lack rows that are now read. Collective.
+  /// table's present values, or the subscripts are both new and many, or name nearly every row.
+  /// Without pickers it brings everything. Returns whether the copies may lack rows that are now
+  /// read. Collective.
   bool update(const Setting& setting, std::span<const Picker> pickers, bool are_current);
 
   /// None if the fetch is to bring everything.
@@ -55,6 +56,7 @@ class PickedRows {
 
  private:
   std::vector<Picker::Values> seen_;
+  bool names_most_ = false;  // Those subscripts, of the rows that the tiles might read.
   std::optional<dense::Transfer> transfer_;
 };
 
