@@ -100,6 +100,16 @@ TEST_P(Rivals, AnOldDiskDoesNotVoteWhileMachinesWithinReachAwaitTheirCoordinator
   EXPECT_GE(cluster.last[Kind::resumed].iteration, unheard) << "a save within reach was forgotten";
 }
 
+// Neither gets a second opinion, so they wait for the full five seconds.
+TEST_P(Rivals, NorWhileThoseCannotAskEachOther) {
+  cut({forgotten[0]}, {forgotten[1]});
+  clock.after(4500ms, [this] { cluster.network.mend_all(); });
+  start(chosen);
+  cluster.start_client();
+  ASSERT_TRUE(await(Kind::resumed));
+  EXPECT_GE(cluster.last[Kind::resumed].iteration, unheard) << "a save within reach was forgotten";
+}
+
 TEST_P(Rivals, TheForgottenSideCannotTakeTheJobBack) {
   ASSERT_NO_FATAL_FAILURE(begin_a_rival());
   run_for(120s);
