@@ -11,5 +11,9 @@
 
 Orders and heartbeats stay on the default route, where no checkpoint can crowd them. The choice is made for each epoch, so a spare that lacks the network moves the job to a slower one, with a notice. Seating does not yet prefer machines that have it.
 
+**What we had missed.** The first version never left its choice. A tester took the fast network down in mid-job, closed it between the nodes only, and gave it a wrong MTU; each time the job paused or stalled, where 0.3.0 ran.
+Now an unreachable dock or a stall on a chosen network blames no machine. If all the holders are there for the next epoch, the coordinator gives that network up; if one is lost, that was the cause. A job without checkpoints has no next epoch, and so keeps to the default route.
+So one dead port slows the whole job even if there is a spare, and a new coordinator tries the network again.
+
 **Limits.** The submitter must be on that network, as it is under `sbatch`, and a node must see the job's directory and start after the submitter. Speeds are the drivers', so on virtual machines that give none, nothing changes.
 The call proves the way to the submitter only, and with small packets. The rule for slow links still times the default route. It was tested in namespaces whose speeds were faked, and no gain was timed.

@@ -28,13 +28,28 @@ class Site:
         return subprocess.check_output([*self.spaces.enter(holder), "sh", "-ec", script], env=SYSTEM_PATH, text=True)
 
     def start(self, *options, spares=0):
+        self.submit(*options, spares=spares)
+        self.run.wait_for_event(self.events, "saved", lambda event: event["iteration"] > 100)
+
+    def submit(self, *options, spares=0):
         hub = self.spaces.enter(self.spaces.hub)
         self.run = self.tessel.start("run", self.tessel.write(PROGRAM), "-n", 2, "--machines", 2, "--spares", spares, "--simulated", "--job", "job",
                                      "--events", self.events, *options, prefix=hub)
         wait_until((self.tessel.directory / "job" / "addresses" / "client").exists, "the client")
         self.nodes = {name: self.tessel.start("node", "--join", "job", "--scratch", name, "--name", name, "--simulated", *options,
                                               prefix=self.spaces.enter(holder)) for name, holder in self.spaces.machines.items()}
-        self.run.wait_for_event(self.events, "saved", lambda event: event["iteration"] > 100)
+
+    def expect_the_default_route(self, timeout):
+        saves = len(events_in(self.events, "saved"))
+        notice = "use the default route, since data did not get through on fast"
+
+        def goes_on():
+            nonlocal saves
+            if notice not in self.run.stderr:
+                saves = len(events_in(self.events, "saved"))
+            return len(events_in(self.events, "saved")) >= saves + 3
+
+        wait_until(goes_on, "three saves on the default route", timeout)
 
     def sent(self, device):
         return sum(int(self.shell(holder, f"cat /sys/class/net/{device}/statistics/tx_bytes")) for holder in self.spaces.machines.values())
@@ -67,3 +82,20 @@ def test_a_chosen_interface_is_kept(tessel, namespaces):
     site = Site(tessel, namespaces, "ab")
     site.start("--interface", namespaces.SUBNET)
     assert site.sent("fast") < 100_000 and "workers and checkpoints" not in site.run.stderr
+
+
+@pytest.mark.parametrize("where", ["switch", "machine"])
+def test_a_network_that_goes_down_is_given_up(tessel, namespaces, where):
+    site = Site(tessel, namespaces, "ab")
+    site.start()
+    site.shell(namespaces.hub if where == "switch" else namespaces.machine("b"), "ip link set fast down")
+    site.expect_the_default_route(timeout=45)
+
+
+@pytest.mark.parametrize("lost", ["ip saddr != 10.202.0.1", "meta length gt 1200"], ids=["only the submitter is reached", "wrong MTU"])
+def test_so_is_one_that_only_seemed_to_work(tessel, namespaces, lost):
+    site = Site(tessel, namespaces, "ab")
+    for holder in namespaces.machines.values():
+        site.shell(holder, f"nft add rule ip cuts in iifname fast {lost} drop")
+    site.submit()
+    site.expect_the_default_route(timeout=60)

@@ -21,6 +21,7 @@
 #include "cluster/protocol/clients.h"
 #include "cluster/protocol/crash_loops.h"
 #include "cluster/protocol/leader.h"
+#include "cluster/protocol/networks.h"
 #include "cluster/protocol/salvage.h"
 #include "cluster/protocol/suspects.h"
 #include "cluster/protocol/trials.h"
@@ -343,8 +344,8 @@ class Coordinator {
   // What outlasts an epoch.
   std::int64_t iteration_ = 0;
   job::Point furthest_saved_;
-  std::string last_caveat_;     // Of any epoch so far.
-  std::string network_notice_;  // The last.
+  std::string last_caveat_;  // Of any epoch so far.
+  NetworkChoice network_;
   Archiving archiving_;
   Needs needs_;
   Pacer pacer_;

@@ -5,7 +5,6 @@
 
 #include "base/overloaded.h"
 #include "cluster/protocol/coordinator.h"
-#include "cluster/protocol/networks.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::protocol {
@@ -22,10 +21,12 @@ void Coordinator::lead(Choice choice) {
                                choice.roster.processes, job_.processes)});
   }
   if (last_caveat_.empty()) warn_of_earlier_copies(choice);
-  const std::string network = move_to_fastest_network(
-      choice, [&](const Peer& peer) -> const NodeProfile& { return followers_.at(peer).profile; });
-  if (!network.empty() && network != network_notice_)
-    clients_.tell({Event::Kind::notice, 0, network_notice_ = network});
+  // A job that cannot recover could not leave a network that fails.
+  const auto profile_of = [&](const Peer& peer) -> const NodeProfile& {
+    return followers_.at(peer).profile;
+  };
+  if (const std::string news = job_.saves ? network_.apply(choice, profile_of) : ""; !news.empty())
+    clients_.tell({Event::Kind::notice, 0, news});
   // If that one proves to be damaged, the consent covers it too.
   if (consent_.named) consent_.named = std::max(*consent_.named, from);
   const job::Point origin = choice.record.checkpoint.point();
@@ -199,11 +200,13 @@ void Coordinator::watch_for_stall(Leading& phase) {
     waits.try_emplace(number);
     note_wait(waits, seat.peer, followers_.at(seat.peer).reply.awaited);
   }
-  suspect(waits);
+  const bool blames_machines = !network_.takes_the_blame();
+  if (blames_machines) suspect(waits);
   fail(Fault::Kind::trouble,
        fmt::format("all workers waited for one another for {} s although their machines answer, so "
                    "the network that carries their data may be down",
                    limit / ticks::second));
+  if (!blames_machines) return;
   resign_if_deaf();
   ++deafness_.signs;
 }
@@ -277,6 +280,7 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
   if (fault.kind == Fault::Kind::unreachable && leader.is_holder(fault.other)) {
     Follower& accused = followers_.at(fault.other);
     if (accused.silence >= ticks::recent) return drop(fault.other, "stopped answering");
+    if (network_.takes_the_blame()) return fail(fault.kind, what);
     for (const Follower* end : {&follower, &accused})
       name_if_lossy(*end, "One of its links has now failed");
     what = cut_between(follower, accused);

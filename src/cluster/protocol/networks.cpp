@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 namespace tessel::protocol {
 namespace {
@@ -19,8 +20,16 @@ std::string name_of(const NetworkOffer& offer) {
 
 }  // namespace
 
-std::string move_to_fastest_network(
-    Choice& choice, const std::function<const NodeProfile&(const Peer&)>& profile_of) {
+std::string NetworkChoice::apply(Choice& choice, const Profiles& profile_of) {
+  for (const auto& [number, seat] : choice.roster.seats) users_.erase(seat.peer);
+  if (std::exchange(is_doubted_, false) && users_.empty()) failed_.insert(in_use_);
+  users_.clear();
+  in_use_.clear();
+  const std::string news = choose(choice, profile_of);
+  return news.empty() || std::exchange(last_news_, news) == news ? "" : news;
+}
+
+std::string NetworkChoice::choose(Choice& choice, const Profiles& profile_of) {
   std::vector<const NodeProfile*> holders;
   std::map<std::string, const NetworkOffer*> slowest;  // By network.
   for (int seat = 0; seat < choice.roster.holders; ++seat) {
@@ -37,6 +46,11 @@ std::string move_to_fastest_network(
 
   std::string lack;
   for (const NetworkOffer* offer : offers) {
+    if (failed_.contains(offer->network)) {
+      if (lack.empty())
+        lack = fmt::format(", since data did not get through on {}", name_of(*offer));
+      continue;
+    }
     const auto outsider = std::ranges::find(holders, nullptr, [&](const NodeProfile* holder) {
       return offer_of(*holder, offer->network);
     });
@@ -47,6 +61,8 @@ std::string move_to_fastest_network(
     }
     for (int seat = 0; seat < choice.roster.holders; ++seat)
       choice.roster.seats.at(seat).dock = offer_of(*holders[seat], offer->network)->dock;
+    in_use_ = offer->network;
+    for (const NodeProfile* holder : holders) users_.insert(holder->peer);
     for (CopySource& source : choice.sources)
       if (const NetworkOffer* own = offer_of(profile_of(source.peer), offer->network))
         source.dock = own->dock;

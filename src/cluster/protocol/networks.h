@@ -3,16 +3,32 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 
 #include "cluster/protocol/choice.h"
 
 namespace tessel::protocol {
 
-/// Gives the holders their docks on the fastest network that all of them offer, if there is one.
-/// Workers listen where their machine's dock does. Returns what the user should know, which is
-/// nothing if no holder has offered any.
-std::string move_to_fastest_network(
-    Choice& choice, const std::function<const NodeProfile&(const Peer&)>& profile_of);
+class NetworkChoice {
+ public:
+  using Profiles = std::function<const NodeProfile&(const Peer&)>;
+
+  /// Gives the holders their docks on the fastest network that all of them offer, if there is one.
+  /// Workers listen where their machine's dock does. Returns any news for the user.
+  std::string apply(Choice& choice, const Profiles& profile_of);
+
+  /// Data has not got through in this epoch. False if that is on the default route. Otherwise no
+  /// machine is to blame, and unless one proves to be lost, the network is not used again.
+  bool takes_the_blame() { return is_doubted_ = !in_use_.empty(); }
+
+ private:
+  std::string choose(Choice& choice, const Profiles& profile_of);
+
+  std::string in_use_, last_news_;
+  std::set<Peer> users_;  // The last epoch's holders.
+  bool is_doubted_ = false;
+  std::set<std::string> failed_;
+};
 
 }  // namespace tessel::protocol
