@@ -46,6 +46,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [A verifier that sees guards](guards.md) | The verifier checks that no pass moves code that can fail out of its `if`. Errors are reported only at the indices that are visited |
 | [Warnings](warnings.md) | `explain` prices what the compiler left, in place of matching spellings |
 | [A quick edit](quick-edit.md) | Kernels are built once each, and cached in units |
+| [A tree of loops](a-tree-of-loops.md) | How scans, lines, look-ups and recurrences could fuse. *Not built* |
 
 ## Reductions
 | Entry | Outcome |
@@ -193,6 +194,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Twenty more programs](twenty-more-programs.md) | Written from the manual alone, they took 1.5 times as long as C++ at first, and none was wrong |
 | [The everyday programs up to 0.1.0](everyday-programs-at-0.1.0.md) | Each of 89 programs beside its twin |
 | [Twenty new programs](twenty-new-programs.md) | When first run they took over twice as long as their OpenMP twins; ten causes, ranked |
+| [A finder of cliffs](the-cliff-finder.md) | Random chains of tasks with generated twins; all sixteen are flagged by counts |
 | [Other figures at 0.2.0](figures-at-0.2.0.md) | Reductions, the parts of an inversion, and ten untuned programs, against their twins |
 | [Separate machines](separate-machines.md) | What simulated machines had hidden |
 | [Scaling at 0.1.0](scaling-at-0.1.0.md) | The runs behind the earlier page on scaling |

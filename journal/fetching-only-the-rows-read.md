@@ -14,7 +14,7 @@ But Tessel did that already, and that is why the respelling was fast. The real p
 |---|---|
 | Make `can_look_up` weigh traffic, so that such reads are gathered | A gather stores a position and a value for each element read: 2 GB for each of the two reads here. Not built |
 | Fetch the range from the least subscript to the greatest | The last tile's subscripts wrap round to row 0, so it would still fetch everything. Not built |
-| Pack the rows, and renumber the subscripts | The right end, since memory then follows need too. It changes kernels, and needs loops in the IR to replace the gather. Not built |
+| Pack the rows, and renumber the subscripts | The right end, since memory then follows need too. It changes kernels, and needs [loops in the IR](a-tree-of-loops.md) to replace the gather. Not built |
 | **Keep the copy's shape, and fill only the rows that are read** | Chosen. No kernel changes, so no bit does. Pages that are never touched cost nothing |
 
 ## How it works
@@ -34,7 +34,8 @@ Eight processes, three alternating runs of each build, with equal checksums. The
 | The same, anywhere in the table | 1.43 GB | 1.43 GB | 1.0, 1.0, 1.0 | 1.0, 1.1, 1.1 | 58 | 58 |
 | The same, anywhere, and the subscripts stay | 1.43 GB | 1.43 GB | 0.9, 1.0, 1.0 | 1.0, 1.2, 1.0 | 58 | 76 |
 
-The last row is the price: the first trip used the plan for the whole table, and both plans keep their messages.
+The last row was a loss: the first trip used the plan for the whole table, and both plans kept their messages. So the tiles now add up what they would spare, and fetch the table whole if that is under an eighth.
+That alone gave the last row 0.9, 1.1 and 1.0 s and 58 MB, and left the two above it as they were.
 
 ## What it does not reach
 - A subscript that is a formula, such as `(other[k] + 1) % n`, a field, or made by the same sweep; a table with a border; a table that a function reads. These are fetched whole.

@@ -9,6 +9,7 @@ and by the clock, which needs a quiet machine:
   twin       a trip takes over 1.5 times as long as the twin's
   scaling    all the processes are not twice as fast as one
   slow spelling   a respelling takes over 1.5 times as long as the plain program
+A run that has to be stopped is flagged as a `timeout`, also with --counts-only.
 
 The exit status is 1 if anything is flagged, and 2 for a wrong answer.
 """
@@ -21,7 +22,8 @@ import subprocess
 import sys
 import tempfile
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -29,10 +31,16 @@ from compositions import TASKS, compose
 from writers import BLOCK, GROUP, SPELLINGS
 
 MOST_WASTE, MOST_SLOWDOWN, LEAST_SPEEDUP = 2, 1.5, 2
+FIRST_TRIPS = 2
+TIMED_OUT = 124  # The status of the `timeout` command.
 BYTES_OF_ROUNDS = 1024  # Allowed to each process on a trip, for headers and totals.
 
 
 class WrongAnswer(Exception):
+    pass
+
+
+class TooSlow(Exception):
     pass
 
 
@@ -44,21 +52,28 @@ class Cost:
 
 def output_of(*command: object, **environment: str) -> str:
     words = list(map(str, command))
-    return subprocess.run(words, stdout=subprocess.PIPE, text=True, check=True, env=os.environ | environment).stdout
+    done = subprocess.run(words, stdout=subprocess.PIPE, text=True, check=False, env=os.environ | environment)
+    if done.returncode == TIMED_OUT:
+        raise TooSlow
+    done.check_returncode()
+    return done.stdout
 
 
 class Trial:
-    """One seed's programs. A trip's cost is the difference between a short run and a long one."""
+    """One seed's programs."""
 
     def __init__(self, args: argparse.Namespace, seed: int, folder: Path) -> None:
         self.args, self.seed, self.folder = args, seed, folder
         self.plain = compose(seed, "plain", args.columns)
         self.answers: dict[int, float] = {}  # The twin's, by the number of trips.
+        self.flags: set[str] = set()
 
     def cost_of_trip(self, run: Callable[[int], Cost]) -> Cost:
+        """The time includes a share of filling the arrays. The bytes leave out the first trips, which plan."""
         steps, repeats = self.args.steps, 1 if self.args.counts_only else self.args.repeats
-        short, long = (min((run(trips) for _ in range(repeats)), key=lambda c: c.seconds) for trips in (steps, 3 * steps))
-        return Cost(max(1e-9, long.seconds - short.seconds) / (2 * steps), (long.sent_bytes - short.sent_bytes) / (2 * steps))
+        start = run(FIRST_TRIPS)
+        best = min((run(FIRST_TRIPS + steps) for _ in range(repeats)), key=lambda cost: cost.seconds)
+        return Cost(best.seconds / (FIRST_TRIPS + steps), (best.sent_bytes - start.sent_bytes) / steps)
 
     def run_twin(self) -> Cost:
         source, twin = self.folder / f"{self.seed}.cpp", self.folder / f"{self.seed}.twin"
@@ -83,7 +98,7 @@ class Trial:
             events = self.folder / "events"
             events.unlink(missing_ok=True)
             options = ["-q", "-n", processes, "--checkpoint", "off", "--events", events]
-            answer = float(output_of(*self.command("run", spelling, steps), *options))
+            answer = float(output_of("timeout", self.args.timeout, *self.command("run", spelling, steps), *options))
             if not math.isclose(answer, self.answers[steps], rel_tol=1e-9):
                 raise WrongAnswer(f"seed {self.seed}, {spelling}, -n {processes}: {answer}, but the twin gives {self.answers[steps]}")
             finished = json.loads(events.read_text().splitlines()[-1])
@@ -98,36 +113,50 @@ class Trial:
         private = output_of(*command).count(" private loop: ")
         return Counter({"passes": trip["passes"], "rounds": trip["rounds"], "private loops": private})
 
-    def find_cliffs(self) -> list[str]:
-        """Prints what it measures, and gives the names of the flags."""
-        args, flags = self.args, []
+    def judge(self, flag: str, is_cliff: bool, text: str) -> None:
+        print(f"  {flag.upper() if is_cliff else '':14}{text}", flush=True)
+        if is_cliff:
+            self.flags.add(flag)
 
-        def judge(flag: str, is_cliff: bool, text: str) -> None:
-            print(f"  {flag.upper() if is_cliff else '':14}{text}", flush=True)
-            flags.extend([flag] * is_cliff)
+    @contextmanager
+    def flagging_timeouts(self) -> Iterator[None]:
+        try:
+            yield
+        except TooSlow:
+            self.judge("timeout", True, f"  was stopped after {self.args.timeout} s")
 
-        print(f"seed {self.seed}: {self.plain.name}")
+    def judge_respelling(self, spelling: str, steps: Counter[str], plain: Cost, needed_bytes: int) -> None:
+        own = self.steps_of(spelling)
+        changes = [f"{kind} {own[kind] - steps[kind]:+}" for kind in steps if own[kind] != steps[kind]]
+        self.judge("spelling", bool(changes), f"if {SPELLINGS[spelling]}: {', '.join(changes) or 'the same steps'}")
+        cost = self.run_tessel(spelling, self.args.n)
+        if cost.sent_bytes > MOST_WASTE * max(needed_bytes, plain.sent_bytes):
+            self.judge("spelling", True, f"  sends {cost.sent_bytes:,.0f} bytes a trip")
+        if not self.args.counts_only:
+            slowdown = cost.seconds / plain.seconds
+            self.judge("slow spelling", slowdown > MOST_SLOWDOWN, f"  takes {slowdown:.1f} times as long")
+
+    def judge_all(self) -> None:
+        args, judge = self.args, self.judge
         twin, plain, steps = self.run_twin(), self.run_tessel("plain", args.n), self.steps_of("plain")
-        needed = args.n * (self.plain.needed_bytes + BYTES_OF_ROUNDS)
+        needed, passes = args.n * (self.plain.needed_bytes + BYTES_OF_ROUNDS), steps["passes"]
         judge("bytes", plain.sent_bytes > MOST_WASTE * needed, f"sends {plain.sent_bytes:,.0f} bytes a trip, and needs {needed:,}")
-        passes = steps["passes"]
         judge("passes", passes > MOST_WASTE * self.plain.passes, f"makes {passes} passes, and the twin {self.plain.passes}")
         if not args.counts_only:
             slowdown, speedup = plain.seconds / twin.seconds, self.run_tessel("plain", 1).seconds / plain.seconds
             judge("twin", slowdown > MOST_SLOWDOWN, f"takes {1e3 * plain.seconds:.2f} ms, {slowdown:.1f} times the twin's")
             judge("scaling", speedup < LEAST_SPEEDUP, f"{args.n} processes are {speedup:.1f} times as fast as one")
         for spelling in args.spellings:
-            if compose(self.seed, spelling, args.columns).program == self.plain.program:
-                continue
-            cost, own = self.run_tessel(spelling, args.n), self.steps_of(spelling)
-            changes = [f"{kind} {own[kind] - steps[kind]:+}" for kind in steps if own[kind] != steps[kind]]
-            if cost.sent_bytes > MOST_WASTE * max(needed, plain.sent_bytes):
-                changes.append(f"{cost.sent_bytes:,.0f} bytes")
-            judge("spelling", bool(changes), f"if {SPELLINGS[spelling]}: {', '.join(changes) or 'the same steps'}")
-            if not args.counts_only:
-                slowdown = cost.seconds / plain.seconds
-                judge("slow spelling", slowdown > MOST_SLOWDOWN, f"  and {slowdown:.1f} times as long")
-        return flags
+            if compose(self.seed, spelling, args.columns).program != self.plain.program:
+                with self.flagging_timeouts():
+                    self.judge_respelling(spelling, steps, plain, needed)
+
+    def find_cliffs(self) -> set[str]:
+        """Prints what it measures, and gives the names of the flags."""
+        print(f"seed {self.seed}: {self.plain.name}")
+        with self.flagging_timeouts():
+            self.judge_all()
+        return self.flags
 
 
 def main() -> int:
@@ -137,8 +166,9 @@ def main() -> int:
     parser.add_argument("-n", type=int, default=8, help="processes, and the twin's threads")
     parser.add_argument("--rows", type=int, default=8000, help=f"a multiple of {GROUP}")
     parser.add_argument("--columns", type=int, default=600, help=f"a multiple of {BLOCK}")
-    parser.add_argument("--steps", type=int, default=5, help="trips of the short run; the long one has three times as many")
+    parser.add_argument("--steps", type=int, default=30, help=f"trips after the first {FIRST_TRIPS}")
     parser.add_argument("--repeats", type=int, default=3, help="the quickest counts")
+    parser.add_argument("--timeout", type=int, default=60, help="seconds for one run")
     parser.add_argument("--spellings", nargs="*", choices=respellings, default=respellings)
     parser.add_argument("--counts-only", action="store_true", help="flag nothing by the clock")
     parser.add_argument("--keep", type=Path, help="a folder for the programs and their twins")
@@ -150,7 +180,7 @@ def main() -> int:
         folder = (args.keep or Path(work)).resolve()
         folder.mkdir(parents=True, exist_ok=True)
         try:
-            flags = Counter(flag for seed in args.seeds for flag in set(Trial(args, seed, folder).find_cliffs()))
+            flags = Counter(flag for seed in args.seeds for flag in Trial(args, seed, folder).find_cliffs())
         except (WrongAnswer, subprocess.CalledProcessError) as error:
             print(error, file=sys.stderr)
             return 2

@@ -160,6 +160,7 @@ class Twin:
 #include <vector>
 int main(int, char** words) {{
 const long n = atol(words[1]), m = atol(words[2]), steps = atol(words[3]);
+const double start = omp_get_wtime();
 {grids}
 std::vector<long> link(n * {LINKS});
 double basis[{BLOCK}][{BLOCK}], total = 0;
@@ -169,7 +170,6 @@ for (long i = 0; i < n; ++i) {{
 }}
 for (int a = 0; a < {BLOCK}; ++a)
   for (int b = 0; b < {BLOCK}; ++b) basis[a][b] = (1 + (a + 2 * b) % 5) / 18.0;
-const double start = omp_get_wtime();
 for (long t = 0; t < steps; ++t) {{
 {passes}
 }}
