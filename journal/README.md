@@ -121,7 +121,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [The recovery protocol](recovery-protocol.md) | Safety rests on the machines' own records. *etcd has since gone* |
 | [One design for the control plane](control-plane.md) | Routine messages go by the tree, alarms go straight, and nothing but epochs and majorities bears on safety |
 | [Starting thousands of machines](starting-thousands.md) | A pre-shared key, a quicker curve and fewer first heartbeats cut the coordinator's work to about a third. The curve gave most of it |
-| [Survivors keep their tiles](survivors-keep-their-tiles.md) | A loss changes one seat, and a survivor makes half the syncs |
+| [Survivors keep their tiles](survivors-keep-their-tiles.md) | A loss usually changes one seat, and a survivor makes half the syncs |
 | [Without etcd](without-etcd.md), [spares and saves](spares-and-saves.md) | A lost coordinator is replaced in a fixed order, and no save waits for a spare |
 | [Failure domains](failure-domains.md) | The second copy lies far away, and late holders lose no checkpoint |
 | [Machines that come back](newcomers.md) | The workers restart for them, but only if that makes the job safer |

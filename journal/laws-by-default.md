@@ -55,3 +55,8 @@ For the 57 programs that declare one, the check takes a median of 0.04 s of proc
 - A fault that shows only on some inputs (ties, say), in a reduction whose elements cannot be had, gets a warning and runs. The trial inside the job would close that.
 - A precondition that no family meets, on elements that cannot be had, is refused. The message says to `assert` it.
 - Reductions that call an extern function are tried only by `--laws`: the library may be on the nodes alone, and may crash on made-up arguments.
+
+## An older reproducer that the check breaks
+
+The control of `state_field_hides_the_elements_index` is a minimum with its place that says `commutative`, but gives a tie to whichever element comes first. It is now refused, rightly.
+`tests/diagnostics/second_readings.tsl` has the refusal of a field called `index`.

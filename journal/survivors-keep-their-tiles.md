@@ -22,4 +22,7 @@ Remembering the inode's number alone would not do, since an erased disk gives nu
 
 The two changes are independent, and each row is one's gain. The syncs before depend on the depth of the scratch's path. No time was measured.
 
+**Not always.** An independent trial lost three machines in a row from 18 jobs. With 4 and 6 machines all 24 losses kept every seat. With 3 machines and 3 spares, the first loss moved a healthy survivor to the spares in all four jobs,
+with the same bits. The likely cause is `choose_holders`, which keeps a tile's two copies far apart in line, and comes first.
+
 **Next.** Every worker is still started again. The remaining 21 syncs were not traced.

@@ -10,4 +10,6 @@ Most earlier fixes had made new bugs, so each rule was tried on the real program
 | [Laws by default](laws-by-default.md) | 17 lawful and 12 faulty reductions, on an input and on a solver's result | No false refusal. Two faults were missed, and both are now found: one in numbers near 1e-30, and one that shows only after 100 elements |
 | [Hashes](checking-memory.md) | A bit flipped in every copy of a value in one worker, in 10 programs, without a job, with one, and on two machines | All 30 were noticed. Nine recovered, 20 ended with 75 and were right when run again, and an `each` on two machines ended with 74 |
 | [Tables](fewer-guesses-about-files.md) | 51 tables | `1.250` was still read beside `1 234,5`, `,5` and a typographic minus; mended. An empty first line above a single column is no row, as the manual now says |
+| [The fastest network](../docs/operating.md#network) | A chosen network that goes down, reaches only the submitter, or has a wrong MTU | A regression: the job paused, although the default route was sound. Mended, and eight more cases held |
+| Look-ups of rows, early faces, updates in place, `cgls`, shared keys | 58, 36 and 70 random programs; 400 problems; 8 bad sets of keys | No wrong value or false convergence. `gradient_test` passed a zero gradient when a constant swamped the value; it now gives NaN |
 | [Kept states](kept-states.md) | 31 programs, with a reduction whose order shows | No wrong value. A file does not record its reduction, as the manual now says |

@@ -59,3 +59,12 @@ def test_it_measures_how_wrong_a_gradient_is(tessel, kind):
 def test_a_field_in_small_units_is_tested_too(tessel):
     assert all(found < 1e-6 for found in differences(tessel, RECORD))
     assert all(found > 1e-3 for found in differences(tessel, RECORD, "slip=1.1"))
+
+
+def test_a_value_that_no_step_changes_gives_no_verdict(tessel):
+    text = """import solvers
+        fn swamped(v: [0..50] f64, inout g: [0..50] f64) -> f64 { g = 0; return 1e14 + sum(v^2 + v) }
+        fn level(v: [0..50] f64, inout g: [0..50] f64) -> f64 { g = 2 * v; return sum(v^2) }
+        var x: [0..50] f64
+        print is_nan(gradient_test(swamped, x)), gradient_test(level, x)"""
+    assert tessel("run", tessel.write(text), "-n", 2).stdout == "true 0\n"

@@ -102,6 +102,7 @@ TEST_F(Network, AServerThatTakesAnyoneIsToldNothing) {
                   .on_open = [&] { loop.stop(); }});
   loop.run();
   EXPECT_THAT(why, testing::HasSubstr("does not have the job's key"));
+  EXPECT_THAT(exchange(keys("ours"), {"secret"}), testing::IsEmpty());
 }
 
 TEST_F(Network, AConnectionOutlivesTheSecurityThatMadeIt) {
