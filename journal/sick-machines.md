@@ -36,7 +36,8 @@ The heirs do the same for the coordinator, and the others follow an heir only if
 Without a spare there is no haste. Spares are probed too, so a dead one no longer holds up a recovery for 5 s.
 
 It cannot be much quicker: a machine that stands for 0.7 s in each second must count as slow and not as dead, and TCP's second resend comes after 0.6 s.
-We first waited 0.7 s, and 10,000 schedules passed, but two other seeds gave up a stuttering coordinator. No vote or promise changed, so neither did the models.
+We first waited 0.7 s, and 10,000 schedules passed, but two other seeds gave up a stuttering coordinator.
+At 0.9 s one schedule in 24,000 still did, when a ping was late as well. So a machine that has just answered a probe late gets twice as long. No vote or promise changed, so neither did the models.
 
 **A sleeping worker** is replaced after 200 usual iterations, at least 8 s, if it is the only one, is not at a file, and that line has not done so before.
 The watch for spinning threads cannot be hurried, since it takes a computing thread for a spinning one for up to eight looks. So the quick rule counts only true sleep.
@@ -98,5 +99,7 @@ The accounts alone, before the probes, gave 90% for `flap-freeze`, 88% for `flap
 ## Not done
 - An hour of false alarms was not counted, and nothing here has run on separate machines.
 - A paused job takes `--allow-resize` only after a stop, since the process that keeps it outlives each command.
+- A worker that spins is still replaced only after 120 s. Two watches would each stop it with `ptrace` and spoil the other's count, so one would have to look every second.
+- `narrow-link`, `slow-disk` and `hung-disk` miss by one to three points. Each pays 3 s, a second or two until the gauges show it, and the iterations since the last save.
 - The sleeper's lines and the trials are forgotten at a takeover, so each can cost one more restart.
 - What is left of a single failure is mostly the repeated iterations, up to 50. Only more frequent saves would shorten that.

@@ -8,6 +8,7 @@
 #include "base/files/audience.h"
 #include "base/files/fingerprint.h"
 #include "base/files/lender.h"
+#include "base/files/mounts.h"
 #include "base/files/paths.h"
 #include "base/files/reader.h"
 #include "base/files/replacing.h"
@@ -143,6 +144,7 @@ FileToRead file_to_read(Worker& worker, const plan::File& file) {
   FileToRead chosen = encoding::decode<FileToRead>(bytes).value();
   if (chosen.is_input || is_for_lines(file)) return chosen;
   dense::together(worker.team, [&] {
+    files::await_mount(chosen.location.path);
     if (status_if_present(chosen.location.path)) return;
     throw UserError(fmt::format(
         "cannot read back {}, which the job wrote: it is not on {}. A program that reads its own "

@@ -11,7 +11,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from faults.jobs import library
+from faults.conftest import Program
+from faults.jobs import Job, library
 from support import events_in, wait_until
 
 
@@ -31,15 +32,17 @@ def test_a_machine_whose_workers_are_killed_between_saves_is_replaced(integer_jo
     job.finish()
 
 
-def test_calls_to_spares_that_are_switched_off_are_held_against_nobody(integer_job, namespaces):
-    job = integer_job.start(machines=4, spares=3, namespaces=namespaces)
-    for spare in set(job.nodes) - set(job.working()) - {job.coordinator()}:
+def test_calls_to_spares_that_are_switched_off_are_held_against_nobody(tessel, integers, namespaces):
+    program = tessel.write("""extern fn usleep(microseconds: i32) -> i32 from "libc.so.6"
+var a: [0..1000] int
+iterate k in 0..100000 { a = (a + k + sum(a)) % 1009; assert usleep(20000) == 0 }""")
+    job = Job(tessel, Program([program], integers.saboteur, {}, "")).start(machines=6, spares=5, processes=6, namespaces=namespaces)
+    for spare in sorted(set(job.nodes) - set(job.working()) - {job.coordinator()})[:3]:
         namespaces.isolate(spare)
         job.kill(spare)
         namespaces.forget(spare)
-    time.sleep(30)
-    assert not job.events("straggler") and not job.events("resumed")
-    job.finish()
+    time.sleep(50)
+    assert job.status()["state"] == "running" and not job.events("straggler") and not job.events("resumed")
 
 
 @pytest.mark.parametrize("role", ["coordinator", "follower"])

@@ -249,7 +249,7 @@ def test_nor_does_any_with_saves_between_iterations():
     assert done.returncode == 0, f"{done.stdout}{done.stderr}Replay one with: {SIMULATOR} interim SEED"
 
 
-@pytest.mark.parametrize("seed", [1235, 20619, 86366, 174005, 200099, 401354, 412112, 512333, 516153, 872577, 874919, 965267, 1241779, 1703770, 3512861, 10005308, 10019926, 10059502, 10062597, 30124886, 50899649, 73019322, 420517448, 2084761776])
+@pytest.mark.parametrize("seed", [1235, 20619, 86366, 174005, 200099, 401354, 412112, 512333, 516153, 872577, 874919, 965267, 1241779, 1703770, 3512861, 10005308, 10019926, 10059502, 10062597, 30124886, 50899649, 73019322, 420517448, 2084761776, 71001912])
 def test_a_seed_that_once_broke_one(seed):
     assert simulate(SIMULATOR, seed, 1).returncode == 0
 

@@ -17,7 +17,7 @@ class Lookout {
   explicit Lookout(Messenger& messenger) : messenger_(messenger) {}
 
   void begin(const Peer& asker, const Probe& probe);
-  void hear_from(const Peer& peer) { watches_.erase(peer); }
+  void hear_from(const Peer& peer);
   /// `iteration` is the one that this machine's workers have completed.
   void tick(std::int64_t iteration);
 
@@ -29,6 +29,7 @@ class Lookout {
 
   Messenger& messenger_;
   std::map<Peer, Watch> watches_;
+  std::map<Peer, int> stutterers_;  // Ticks since each answered a probe late.
   std::int64_t iteration_ = 0;
 };
 
