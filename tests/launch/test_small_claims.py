@@ -43,7 +43,7 @@ def test_status_has_its_fields(tessel, persistent):
     persistent.start(*TWO)
     status = tessel.status("job")
     assert set(status) - {"running", "rate", "last_lines"} == {"state", "reason", "iteration", "saved", "machines", "joining"}
-    fields = {"name", "pid", "address", "scratch", "coordinator", "workers", "slow", "evidence", "gauges"}
+    fields = {"name", "pid", "address", "scratch", "coordinator", "workers", "cost_s", "slow", "evidence", "gauges"}
     assert [set(machine) for machine in status["machines"]] == [fields] * 2
 
 
