@@ -20,3 +20,14 @@ Its two loops have the example's rounds and passes, and a test holds them to tha
 - With `tolerance = 0` on a matrix of rank 3, steps that followed rounding left 6e-9 in the null space, where the best residual cannot see it. A leg now ends at eight roundings of |A' W b|.
 
 **Not built.** A preconditioner; and one reading of A in `lsqr` and `lsmr` where they do not have it.
+
+## Measured
+Tessel's time over MPI's, as the median (range) of three runs of 800 iterations, with every answer checked. [The main job after 0.3.0](the-main-job-after-0.3.0.md) has the method and each run.
+
+|  | `grid` | `rays` | `latency` | `skew` | Geometric mean |
+|---|---|---|---|---|---|
+| Textbook, on 0.3.0 | 1.08 (1.06-1.13) | 0.81 (0.75-0.85) | 0.76 (0.70-0.77) | 1.00 (0.98-1.06) | 0.90 |
+| `cgls`, on 9a84a792 | 0.79 (0.75-0.84) | 0.88 (0.82-0.93) | 1.14 (1.10-1.14) | 0.89 (0.65-0.94) | 0.92 |
+
+**The target, 0.8 or less in every shape, is missed.** Only `grid` meets it, and one of its three runs does not. `cgls` gains on the two shapes where the textbook was slow, and loses on the other two; each of its medians is outside the textbook's range. The mean is no better.
+The rows differ in commit as well as in program, and the example's own ratio on `latency` and `skew` got worse between those commits. So the loss on `latency` (0.69 to 0.81 s, against 0.46 to 0.50) may not all be the solver's.
