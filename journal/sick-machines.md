@@ -46,6 +46,10 @@ The watch for spinning threads cannot be hurried, since it takes a computing thr
 A recovery touched it three times: every worker opened the job's directory for its line to the submitter, and rank 0 read the list of inputs and resolved the paths of all that it had read or written.
 All three now wait for the first step that uses a file. A job that may go back to an older checkpoint still does them at once.
 
+Rank 0 still looks whether the keys have been opened to others, but waits at most a second for the answer.
+
+Quick recoveries also lost events. A client that was cut off for some seconds still counted as attached when `failed` and `resumed` were sent, where a wait of 5 s had outlasted that. Events are now numbered, and sent again when it attaches.
+
 **Our wrong guess:** that a job could simply outlive an unmounted directory. An independent check showed that `exists` and `glob` then found nothing, and that outputs went under the mount point, with status 0.
 Before, the job had ended, unless its directory was on another mount. Now each process remembers the mounts that it has seen, and waits before it looks or writes below one that has gone.
 That costs one `poll` of the mount table for each look. A mount that is hidden by another on top is not noticed there.

@@ -9,12 +9,14 @@ namespace tessel::protocol {
 void Clients::attach(const Peer& client, const Attach& attach) {
   silences_[client] = 0;
   messenger_.send(client, Attached{attach.serial});
-  for (Event& event : std::exchange(untold_, {})) {
+  std::deque<Event>& told = told_[client];
+  std::ranges::copy(std::exchange(untold_, {}), std::back_inserter(told));
+  for (const Event& event : told) {
     const Witness& known = attach.memory.witnessed;
     const bool overtaken =
         event.kind == Event::Kind::resumed &&
         (event.iteration < known.iteration || event.saved.generation < known.generation);
-    if (!overtaken) messenger_.send(client, std::move(event));
+    if (!overtaken) messenger_.send(client, event);
   }
   messenger_.send(client, Event{.kind = Event::Kind::saved, .iteration = saved(), .saved = saved_});
   forget_lines(attach.logged_lines);
@@ -37,13 +39,19 @@ void Clients::tick() {
 }
 
 void Clients::tell(Event event) {
-  constexpr std::size_t kMostUntold = 200;
+  constexpr std::size_t kMostKept = 200;
   event.saved = saved_;
-  if (!empty()) return broadcast(event);
+  // The state at attaching says these.
   if (event.kind == Event::Kind::saved || event.kind == Event::Kind::paused)
-    return;  // The state at attaching says these.
-  untold_.push_back(std::move(event));
-  if (untold_.size() > kMostUntold) untold_.pop_front();
+    return broadcast(event);
+  event.serial = ++last_serial_;
+  broadcast(event);
+  const auto keep = [&](std::deque<Event>& events) {
+    events.push_back(event);
+    if (events.size() > kMostKept) events.pop_front();
+  };
+  if (empty()) keep(untold_);
+  for (const auto& [client, silence] : silences_) keep(told_[client]);
 }
 
 void Clients::tell_saved(const Witness& saved) {

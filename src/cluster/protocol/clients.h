@@ -16,7 +16,9 @@ namespace tessel::protocol {
 /// of the others, up to `kKeptLogBytes`.
 class Clients {
  public:
-  explicit Clients(Messenger& messenger) : messenger_(messenger) {}
+  /// `promised` is the node's, and so has grown since it last coordinated.
+  Clients(Messenger& messenger, Epoch promised)
+      : messenger_(messenger), last_serial_(std::uint64_t{promised.number} << 32) {}
 
   void attach(const Peer& client, const Attach& attach);
   /// False if it was not attached.
@@ -58,6 +60,9 @@ class Clients {
   void send_lines(const Peer& client, std::int64_t first);
 
   Messenger& messenger_;
+  std::uint64_t last_serial_;
+  /// The last few for each. A client that was silent or attaching may have missed them.
+  std::map<Peer, std::deque<Event>> told_;
   std::map<Peer, int> silences_;
   std::deque<Event> untold_;
   std::deque<std::string> lines_;

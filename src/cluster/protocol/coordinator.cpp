@@ -17,7 +17,7 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
       epoch_{0, takeover.tag},
       highest_promised_(takeover.hard_state.promised.number),
       contacts_(std::move(takeover.contacts)),
-      clients_(messenger),
+      clients_(messenger, takeover.hard_state.promised),
       arrivals_{takeover.expected},
       iteration_(takeover.iteration),
       furthest_saved_(takeover.saved.iteration),

@@ -67,8 +67,10 @@ struct Event {
   std::string machine;
   Resource resource{};
   bool is_interim = false;  // For `saved`: more is saved, although no more iterations have ended.
-  TESSEL_FIELDS(kind, iteration, text, processes, machines, saved, at_stake, machine, resource,
-                is_interim)
+  /// Of one that may be sent again. It grows with each that one node tells. Otherwise 0.
+  std::uint64_t serial = 0;
+  TESSEL_FIELDS(serial, kind, iteration, text, processes, machines, saved, at_stake, machine,
+                resource, is_interim)
 };
 
 /// How the message of a stop begins if machines that are out of reach may be going on.

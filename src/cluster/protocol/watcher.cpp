@@ -98,7 +98,6 @@ void Watcher::answer(const Peer& from, const Invitation& invitation) {
     return messenger_.send(from, Redirect{followed_.coordinator});
   }
   followed_ = invitation.claim;
-  put_off_events_.clear();
   has_followed_ = has_met_job_ = true;
   silence_ = 0;
   alone_for_ = 0;
@@ -218,17 +217,16 @@ void Watcher::hear(Message message) {
     attaching_ &= attached->serial != attachments_;
     inputs_heard_ = 0;
   }
-  if (attaching_) {
-    auto* event = std::get_if<Event>(&message);
-    if (event && event->kind != Event::Kind::saved && event->kind != Event::Kind::paused)
-      put_off_events_.push_back(std::move(*event));
-    return;
-  }
-  for (Event& event : std::exchange(put_off_events_, {})) pass_on(std::move(event));
+  if (attaching_) return;
   silence_ = 0;
   match(
       message, [&](const Heartbeat& heartbeat) { hear(heartbeat); },
-      [&](const Event& event) { pass_on(event); },
+      [&](const Event& event) {
+        std::uint64_t& last = last_serials_[followed_.coordinator];
+        if (event.serial != 0 && event.serial <= last) return;
+        last = std::max(last, event.serial);
+        pass_on(event);
+      },
       [&](PrintedLines& lines) {
         if (!lines.recalled.empty()) return recall(lines.recalled);
         inputs_heard_ += lines.inputs.size();

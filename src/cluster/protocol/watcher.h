@@ -136,8 +136,8 @@ class Watcher {
   // Whom it follows. Times are in ticks.
   Claim followed_;
   std::uint64_t attachments_ = 0;
-  bool attaching_ = false;             // Until the last `Attach` is answered.
-  std::vector<Event> put_off_events_;  // That came meanwhile, and that the answer does not repeat.
+  bool attaching_ = false;                      // Until the last `Attach` is answered.
+  std::map<Peer, std::uint64_t> last_serials_;  // Of each coordinator's events.
   int silence_ = 0, followers_ = 0;
   std::int64_t alone_for_ = 0;
   std::uint64_t inputs_heard_ = 0;  // Since it attached.

@@ -21,5 +21,20 @@ TEST(Attaching, AgainToTheSameCoordinatorLosesNoEvent) {
   }
 }
 
+TEST(Attaching, AClientThatWasCutOffDuringARecoveryHearsOfItOnce) {
+  for (const Time away : {2s, 7s, 15s}) {
+    Rehearsal job(3, 1);
+    ASSERT_TRUE(job.await(Kind::saved));
+    for (int host = 0; host < 4; ++host)
+      job.cluster.network.cut(Cluster::kClientHost, host, Network::Cut::drops);
+    job.cluster.hosts[job.cluster.holders()[0]].node->crew.kill_a_worker();
+    job.run_for(away);
+    job.cluster.network.mend_all();
+    job.run_for(20s);
+    EXPECT_EQ(job.cluster.events[Kind::failed], 1);
+    EXPECT_EQ(job.cluster.events[Kind::resumed], 1);
+  }
+}
+
 }  // namespace
 }  // namespace tessel::simulator

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <future>
 #include <thread>
 
 #include "base/files/fingerprint.h"
@@ -17,6 +18,27 @@ using Seconds = std::chrono::duration<double>;
 
 double seconds(std::chrono::steady_clock::time_point time = std::chrono::steady_clock::now()) {
   return Seconds(time.time_since_epoch()).count();
+}
+
+/// Whoever has the keys can change the answer. A server that hangs is not waited for, since the
+/// directory is examined again before any file is used.
+void expect_private_keys(const WorkerOrder& order) {
+  std::packaged_task look([path = order.job_directory, restarts = order.restarts]() -> std::string {
+    try {
+      if (std::optional<OwnFolder> folder = OwnFolder::find(path); folder && folder->has("keys"))
+        const JobDirectory directory(std::make_shared<const OwnFolder>(std::move(*folder)),
+                                     restarts);
+    } catch (const UserError& error) {
+      return error.what();
+    } catch (const std::runtime_error&) {
+      // It is out of reach, and the recovery does not need it.
+    }
+    return {};
+  });
+  std::future doubt = look.get_future();
+  std::thread(std::move(look)).detach();
+  if (doubt.wait_for(1s) != std::future_status::ready) return;
+  if (const std::string text = doubt.get(); !text.empty()) throw WorldError(text);
 }
 
 }  // namespace
@@ -45,6 +67,7 @@ std::string WorkerHost::address_of(int rank) {
 
 void WorkerHost::load_checkpoint() {
   if (order_.from.is_start()) return;
+  if (rank_ == 0) expect_private_keys(order_);
   tessel::TileRun own = collectives::Ownership(job_.tiles, job_.processes).tiles_of(Rank(rank_));
   wait_until([&] { return board_.copy_is_ready(); }, nullptr);
   images_ = stager_.load(checkpoint::read_copy(order_.copy), order_.from, {own.begin, own.end});
