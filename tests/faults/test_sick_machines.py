@@ -166,7 +166,7 @@ def test_a_job_without_a_spare_shrinks_if_it_may_and_grows_back(job):
     job.kill(victim)
     assert job.wait_for("resumed")["processes"] == 4
     job.wait_for("saved")
-    assert "4 of its 6 processes" in job.client.stderr
+    wait_until(lambda: "4 of its 6 processes" in job.client.stderr, "the notice")
     job.start_node(victim)
     assert job.wait_for("resumed")["processes"] == 6
     job.finish(may_shrink=True)
