@@ -13,3 +13,17 @@ Most earlier fixes had made new bugs, so each rule was tried on the real program
 | [The fastest network](../docs/operating.md#network) | A chosen network that goes down, reaches only the submitter, or has a wrong MTU | A regression: the job paused, although the default route was sound. Mended, and eight more cases held |
 | Look-ups of rows, early faces, updates in place, `cgls`, shared keys | 58, 36 and 70 random programs; 400 problems; 8 bad sets of keys | No wrong value or false convergence. `gradient_test` passed a zero gradient when a constant swamped the value; it now gives NaN |
 | [Kept states](kept-states.md) | 31 programs, with a reduction whose order shows | No wrong value. A file does not record its reduction, as the manual now says |
+
+## The earlier rounds' reproducers
+
+All 445 were run after the rules had landed, and 436 are right. Nine of those needed a second run, because the first had linked the NFS guest's folder where it must be copied. None of the rest shows a wrong value that the manual does not announce.
+
+| Reproducers | Why they no longer hold as written |
+|---|---|
+| Three | [`glob` lists only inputs](glob-lists-only-inputs.md#reproducers-that-the-rule-breaks) |
+| Three | [A job only moves forward](only-forward.md#reproducers-that-the-rule-breaks) |
+| `state_field_hides_the_elements_index` | [Its control breaks a law](laws-by-default.md#an-older-reproducer-that-the-check-breaks) |
+| `spinning_worker_is_never_replaced` | It allows 15 s after its sleeping control is replaced, which now takes 8 s in place of 120. With a longer wait the spinner is replaced after 136 s, as before |
+| `restored_histories_splice_the_log` | It could not set up in two runs, nor in one with 0.3.0: the restored job paused for a majority. So it gave no verdict |
+
+Jobs that 0.2.0 and 0.3.0 had stored opened whole, and the 48 programs of 0.3.0's manual held.
