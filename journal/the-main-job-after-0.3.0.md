@@ -53,7 +53,21 @@ Seconds, Tessel / MPI, in the order run:
 | Textbook, 0.3.0, 3 | 76313 | 15.08 / 14.17 | 6.51 / 8.02 | 0.50 / 0.66 | 5.32 / 5.03 |
 | Library, 9a84a792, 3 | 676834 | 11.53 / 13.66 | 7.21 / 8.19 | 0.81 / 0.71 | 3.63 / 5.55 |
 
+## Again, on one seed
+The first measurement drew a seed for each run, and `latency` lasts under a second. So the two shapes that did worse were timed again at 51b16d38, all on seed 7, in three alternating rounds with every answer checked.
+
+| | 0.3.0 | 51b16d38 |
+|---|---|---|
+| `latency`, 1,600 iterations: each round's median ratio of five | 0.70, 0.72, 0.73 | 0.76, 0.69, 0.72 |
+| Tessel's seconds in those 15 runs | 0.65 (0.60-0.80) | 0.66 (0.63-0.95) |
+| `latency`, all 8,000: each round's ratio, of two runs | 0.79, 0.73, 0.71 | 0.69, 0.77, 0.75 |
+| Tessel's seconds in those six runs | 2.46 (2.34-3.06) | 2.94 (2.49-3.71) |
+| MPI's seconds beside them | 3.45 (3.17-3.81) | 3.87 (3.53-5.84) |
+| `skew`, 1,600 iterations: each round's ratio | 0.84, 0.76, 0.93 | 0.82, 0.76, 0.76 |
+
+The worse ratios did not come back. That does not clear the new build: its whole runs of `latency` took a fifth longer in the median, while MPI's beside them took an eighth longer.
+Its first run of each five was also its slowest or nearly so, which would suit a check of the laws that is not yet cached for those parameters. That is a guess.
+
 ## What to measure next
-- `latency` on both commits with one seed, at 1 and at 8,000 iterations. It runs for under a second here, so these figures cannot tell a slower start from a slower iteration.
-- `skew` on both commits with one seed, and then the commits between them.
-- The textbook's spelling and the library's on one commit.
+- Whole runs of `latency` with many more repeats, and with the hashes and the probes left out in turn.
+- The textbook's spelling and the library's on one commit. `cgls` loses on `latency`, and no profile of it has been taken.
