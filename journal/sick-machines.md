@@ -52,7 +52,8 @@ Quick recoveries also lost events. A client that was cut off for some seconds st
 
 **Our wrong guess:** that a job could simply outlive an unmounted directory. An independent check showed that `exists` and `glob` then found nothing, and that outputs went under the mount point, with status 0.
 Before, the job had ended, unless its directory was on another mount. Now each process remembers the mounts that it has seen, and waits before it looks or writes below one that has gone.
-That costs one `poll` of the mount table for each look. A mount that is hidden by another on top is not noticed there.
+That costs one `poll` of the mount table for each look. At first a mount that another hid, on its own point or above, was not noticed, nor one whose loss uncovered another. So the layers on each point are counted.
+Comparing their devices would refuse an ordinary remount. A new mount on a plain folder is taken as a rename of that folder would be, since NFS and automounters make such mounts on their own.
 
 ## Shrinking
 An epoch's roster may have fewer processes than the job. Nothing else was needed, since a checkpoint already resumes on any number. With one tile for each process, the loss of one machine halves the speed.

@@ -172,6 +172,19 @@ def test_a_job_without_a_spare_shrinks_if_it_may_and_grows_back(job):
     job.finish(may_shrink=True)
 
 
+def holding_loop(tessel):
+    """Makes the file `held`, and waits for `go`."""
+    hold = library(tessel, "hold.so", """
+#include <fcntl.h>
+#include <unistd.h>
+long hold(long k) {
+  close(creat("HERE/held", 0600));
+  while (access("HERE/go", F_OK) != 0) usleep(10000);
+  return 0;
+}""")
+    return f'extern fn hold(k: int) -> int from "{hold}"\niterate k in 0..2 {{ assert hold(k) == 0 }}\n'
+
+
 @pytest.mark.parametrize("machines", [[], ["--simulate-machines", 2, "--allow-memory-scratch", "--scratch", "disks"]], ids=["one", "two"])
 @pytest.mark.parametrize("job", ["job", "share/job"])
 @pytest.mark.parametrize("use", ['print size(glob("day*.npy"))', 'print int(exists("day0.npy"))', "write 1 to \"out.npy\"\nprint 1"], ids=["glob", "exists", "write"])
@@ -185,15 +198,7 @@ def test_no_file_is_missed_or_misplaced_while_its_mount_is_away(tessel, namespac
     (real / "in").mkdir()
     np.save(real / "in/day0.npy", [1.0])
     subprocess.run(mount, check=True)
-    hold = library(tessel, "hold.so", """
-#include <fcntl.h>
-#include <unistd.h>
-long hold(long k) {
-  close(creat("HERE/held", 0600));
-  while (access("HERE/go", F_OK) != 0) usleep(10000);
-  return 0;
-}""")
-    program = tessel.write(f'extern fn hold(k: int) -> int from "{hold}"\niterate k in 0..2 {{ assert hold(k) == 0 }}\n{use}')
+    program = tessel.write(holding_loop(tessel) + use)
     run = tessel.start("run", program, "-n", 2, "--input", "share/in", "--output", "share/out", "--job", job, *machines, prefix=prefix)
     wait_until(lambda: (tessel.directory / "held").exists() or run.process.poll() is not None, "the loop")
     subprocess.run([*prefix, "umount", "--lazy", share], check=True)
@@ -202,3 +207,25 @@ long hold(long k) {
     subprocess.run(mount, check=True)
     assert run.wait().stdout == "1\n"
     assert not list(share.iterdir()) and (real / "out/out.npy").exists() == ("write" in use)
+
+
+@pytest.mark.parametrize("below, fault, cure", [
+    ("true", "mount -t tmpfs none site/a*", "umount site/a*"),
+    ("true", "mount -t tmpfs none site", "umount site"),
+    ("mount -t tmpfs none site/a*", "umount --lazy site/a*", "mount --bind real site/a*"),
+], ids=["covered", "covered-from-above", "uncovering-another"])
+def test_no_file_is_missed_while_another_mount_shows_in_its_place(tessel, namespaces, below, fault, cure):
+    prefix = namespaces.enter(namespaces.hub)
+
+    def shell(script):
+        subprocess.run([*prefix, "sh", "-ec", f"cd {tessel.directory}; {script}"], check=True)
+
+    shell(f"mkdir -p real 'site/a share'; touch real/day0.npy; {below}; mount --bind real site/a*")
+    program = tessel.write(holding_loop(tessel) + 'print size(glob("day*.npy"))')
+    run = tessel.start("run", program, "-n", 2, "--input", "site/a share", prefix=prefix)
+    wait_until(lambda: (tessel.directory / "held").exists() or run.process.poll() is not None, "the loop")
+    shell(fault)
+    tessel.write("", "go")
+    wait_until(lambda: "waiting for" in run.stderr or run.process.poll() is not None, "the look")
+    shell(cure)
+    assert run.wait().stdout == "1\n"

@@ -9,9 +9,9 @@
 
 #include <algorithm>
 #include <cstring>
-#include <sstream>
 
 #include "base/files/fingerprint.h"
+#include "base/files/mount_table.h"
 #include "base/files/mounts.h"
 
 namespace tessel::files {
@@ -65,12 +65,10 @@ bool has_common_locks(const FileDescriptor& file) {
   if (is_on_own_disk(file)) return true;
   struct stat status {};
   if (fstat(file.get(), &status) < 0) return false;
-  const std::string device = fmt::format(" {}:{} ", major(status.st_dev), minor(status.st_dev));
-  std::istringstream mounts(read_or_nothing("/proc/self/mountinfo"));
-  for (std::string line; std::getline(mounts, line);)
-    if (line.find(device) != std::string::npos)
-      return line.find(",local_lock=none") != std::string::npos ||
-             line.find(",flock") != std::string::npos;
+  const std::string device = fmt::format("{}:{}", major(status.st_dev), minor(status.st_dev));
+  for (const Mount& mount : mount_table())
+    if (mount.device == device)
+      return mount.option("local_lock") == "none" || mount.option("flock");
   return false;
 }
 

@@ -1,5 +1,6 @@
-// A file system may be unmounted for a moment, as in a remount. Its files would then seem to be
-// absent, and new ones would go under the mount point, so it is waited for as a hung server is.
+// A file system may be unmounted for a moment, as in a remount, or hidden by another. Its files
+// would then seem to be absent, and new ones would go astray, so it is waited for as a hung server
+// is.
 #pragma once
 
 #include <string>

@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "base/file.h"
+#include "base/files/mount_table.h"
 
 namespace tessel::checkpoint {
 namespace {
@@ -39,19 +40,7 @@ constexpr std::uint32_t kFuse = 0x65735546, kPlan9 = 0x01021997;
 constexpr std::string_view kFuseOnAServer[] = {"fuse.sshfs", "fuse.glusterfs", "fuse.ceph-fuse",
                                                "fuse.daos",  "fuse.s3fs",      "fuse.rclone"};
 
-struct Mount {
-  std::string type, options;
-
-  /// "" for an option without a value.
-  std::optional<std::string> option(const std::string& name) const {
-    std::istringstream all(options);
-    for (std::string each; std::getline(all, each, ',');) {
-      if (each == name) return "";
-      if (each.starts_with(name + "=")) return each.substr(name.size() + 1);
-    }
-    return std::nullopt;
-  }
-};
+using files::Mount;
 
 /// Empty if /proc does not say.
 Mount mount_of(const std::filesystem::path& directory) {
@@ -60,15 +49,9 @@ Mount mount_of(const std::filesystem::path& directory) {
   std::string word, number;
   while (facts >> word && word != "mnt_id:") continue;
   facts >> number;
-
-  std::istringstream mounts(read_or_nothing("/proc/self/mountinfo"));
-  Mount mount;
-  for (std::string line, source; std::getline(mounts, line);) {
-    const std::size_t dash = line.find(" - ");
-    if (!line.starts_with(number + " ") || dash == std::string::npos) continue;
-    std::istringstream(line.substr(dash + 3)) >> mount.type >> source >> mount.options;
-  }
-  return mount;
+  for (const Mount& mount : files::mount_table())
+    if (mount.id == number) return mount;
+  return {};
 }
 
 Medium medium_of_device(const std::filesystem::path& directory) {
