@@ -27,3 +27,13 @@ All 445 were run after the rules had landed, and 436 are right. Nine of those ne
 | `restored_histories_splice_the_log` | It could not set up in two runs, nor in one with 0.3.0: the restored job paused for a majority. So it gave no verdict |
 
 Jobs that 0.2.0 and 0.3.0 had stored opened whole, and the 48 programs of 0.3.0's manual held.
+
+## The generators that were rewritten with "one field or all"
+
+A model that had not written that change read it. **It was less strict in two ways, and is now as strict.**
+
+| Question | Finding | Now |
+|---|---|---|
+| Did the floor for accepted programs fall from 70% to 40%? | Only for the new kind, `generics`, where 50% to 66% are accepted. The older kinds keep 70%, and have 76% or more. But the checker could have refused a fifth of the programs that have one reading, unnoticed | `plain_generics` draws only those, and all must be accepted |
+| Is everything that was drawn still drawn? | No. A second record that is reached through a closure had gone from all generators, since it is refused. Only fixed cases would have seen it accepted with a wrong answer | `second_record_in_calls` draws it: refused, or right |
+| Do the old generators find a wrong answer? | None in 150 seeds each of `field_indices` and `second_record`, of which 95% are refused. The old `number_fields` cannot run, since its reference is refused | |

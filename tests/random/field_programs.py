@@ -92,14 +92,18 @@ WEIGHTED_TERMS = [
 HELPERS = """fn up_to<S>(v: [S] int, p: int) = sum[e in S where flatten(e, S) <= p](v[e])
 let doubled = fn(a) = 2 * a
 """
+# The same formula, reached through a call. The checker refuses nearly all, and must not misread the rest.
+CALLS = ["fn h(c) = TERM\n@h(c)", "fn h(c) { var own = 0; own += TERM; return own }\nfn relay(k) = h(k)\n@relay(c)", "fn call(f: fn) = f()\n@call(fn() = TERM)"]
 
 
-def second_record_spellings(rng: random.Random) -> Spellings:
+def second_record_spellings(rng: random.Random, through_calls: bool = False) -> Spellings:
     """An index of one field meets a second record, which comes from the top level, a parameter or an outer function."""
     regions = rng.choices(rng.choice([["X"], ["X", "Z"], ["X, Z", "Z, X"], ["0..3", "0..nz"], REGIONS]), k=rng.choice([2, 2, 3]))
     fields = range(len(regions))
     statement = rng.choice(["[c in R] y = {}", "[c in R] y = x + {}", "[c in R where ({}) % 2 == 0] y = 1", "let all = sum[c in R](x[c] * ({})); y = all"])
-    body = statement.format(" + ".join(rng.choices(WEIGHTED_TERMS, k=rng.choice([1, 1, 2]))).replace("P", "flatten(c, R)"))
+    term = " + ".join(rng.choices(WEIGHTED_TERMS, k=rng.choice([1, 1, 2]))).replace("P", "flatten(c, R)")
+    before, call = rng.choice(CALLS).replace("TERM", term).split("@") if through_calls else ("", term)
+    body = before + statement.format(call)
 
     def generic(signature: str = "g<R>(x: [R] int)", weights: str = "w") -> str:
         return f"fn {signature} {{\nvar y: [R] int\n{body.replace('W', weights)}\nreturn y\n}}\n"

@@ -40,8 +40,8 @@ LOCALS = {
 STATEMENTS = ["[AT] y = {}", "[AT] y += {}", "[AT] {{ y = {}; y += x }}", "[AT where ({}) % 2 == 0] y = 7", "for pass in 0..2 {{ [AT] y -= {} }}"]
 
 
-def generic_spellings(rng: random.Random) -> Spellings:
-    """A random function of a record's arrays, against the same function of each field's."""
+def generic_spellings(rng: random.Random, doubt: float = 0.2) -> Spellings:
+    """A random function of a record's arrays, against the same function of each field's. `doubt` is the share of terms with two readings."""
     is_plane = rng.random() < 0.5
     choices = rng.choice([["X, Z"], ["X, Z", "Z, Z", "0..2, Z"], ["X, Z", "X, X", "X, 0..2"]]) if is_plane else ["X", "X", "Z", "0..3", "X, Z"]
     regions = rng.choices(choices, k=rng.choice([2, 2, 3]))
@@ -49,7 +49,7 @@ def generic_spellings(rng: random.Random) -> Spellings:
     plain, doubtful = PLANE if is_plane else WHOLE
 
     def statement() -> str:
-        terms = [rng.choice(doubtful if rng.random() < 0.2 else plain) for _ in range(rng.choice([1, 2, 3]))]
+        terms = [rng.choice(doubtful if rng.random() < doubt else plain) for _ in range(rng.choice([1, 2, 3]))]
         return rng.choice(STATEMENTS).replace("AT", indices).format(f" {rng.choice('+-*')} ".join(f"({term})" for term in terms))
 
     body = [statement() for _ in range(rng.choice([1, 1, 2]))]

@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
@@ -27,8 +28,10 @@ from support import TESSEL
 KINDS = {
     "records": record_spellings,
     "generics": generic_spellings,
+    "plain_generics": partial(generic_spellings, doubt=0),
     "unlike_fields": unlike_field_spellings,
     "second_record": second_record_spellings,
+    "second_record_in_calls": partial(second_record_spellings, through_calls=True),
     "number_fields": number_field_spellings,
     "signatures": signature_spellings,
 }
