@@ -1,15 +1,18 @@
 #include "compiler/passes/passes.h"
 
+#include "compiler/ir/order.h"
 #include "compiler/ir/verify.h"
 #include "compiler/passes/join_sweeps.h"
 
 namespace tessel::passes {
 
 void optimise(ir::Program& program, bool fuse, const Observer& observer) {
+  const ir::Orders orders = ir::orders_of(program);
   auto run = [&](void (*pass)(ir::Program&), const char* name) {
     pass(program);
     if (observer) observer(name, program);
     ir::verify(program, name);
+    ir::verify_orders(orders, program, name);
   };
   run([](ir::Program&) {}, "lowering");
   if (!fuse) {
