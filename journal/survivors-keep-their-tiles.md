@@ -23,6 +23,10 @@ Remembering the inode's number alone would not do, since an erased disk gives nu
 The two changes are independent, and each row is one's gain. The syncs before depend on the depth of the scratch's path. No time was measured.
 
 **Not always.** An independent trial lost three machines in a row from 18 jobs. With 4 and 6 machines all 24 losses kept every seat. With 3 machines and 3 spares, the first loss moved a healthy survivor to the spares in all four jobs,
-with the same bits. The likely cause is `choose_holders`, which keeps a tile's two copies far apart in line, and comes first.
+with the same bits. `choose_holders` keeps a tile's two copies a third of the line apart, and that comes first.
 
-**Next.** Every worker is still started again. The remaining 21 syncs were not traced.
+We enumerated every first loss of 2 to 6 working machines with 2 to 6 spares, under every coordinator. In 77 cases a survivor moved although another spare would have kept the distance: only the first spare in line was tried.
+Now the others are too. But three and three was not among those. Of five machines only the first, third and fifth are all a third apart, whoever has survived, so there the move is the price of the promise.
+Rounding the third down would spare it, and would put both copies on neighbours just after a loss. We kept the promise. The moved share is fetched beside the lost one.
+
+**Next.** Every worker is still started again. Of the 21 syncs, those of every folder above the store came again for each of the two links that adopt a copy. The folder exists by then, so they are gone.

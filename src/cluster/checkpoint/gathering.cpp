@@ -139,8 +139,9 @@ void fetch(Owed& owed, Readers& readers, ReceiveWindow& window, const Settle& se
 
 bool link_in(const std::filesystem::path& directory, const std::string& file,
              const std::string& name) {
-  const OwnFolder folder = make_folder(directory);
-  const int at = folder.descriptor().get();
+  const std::optional<OwnFolder> folder = find_folder(directory);
+  if (!folder) return false;
+  const int at = folder->descriptor().get();
   return ::linkat(at, file.c_str(), at, name.c_str(), 0) == 0;
 }
 

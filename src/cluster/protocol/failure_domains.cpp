@@ -5,7 +5,8 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
-#include <set>
+#include <optional>
+#include <utility>
 
 namespace tessel::protocol {
 namespace {
@@ -86,6 +87,29 @@ Pairs::Exposure exposure(const Machines& holders, const Machines& line) {
   return Pairs(holders, line).exposure(choose_partners(holders));
 }
 
+/// Trades one newcomer after another for a machine that is left out, until the holders are exposed
+/// no more than `allowed`.
+std::optional<Machines> with_other_spares(Machines holders, const Machines& machines,
+                                          const std::set<Peer>& staying, const Machines& line,
+                                          Pairs::Exposure allowed) {
+  constexpr int kMostTrials = 64;  // Each sorts all the holders.
+  int trials = 0;
+  Pairs::Exposure least = exposure(holders, line);
+  for (const NodeProfile*& newcomer : holders) {
+    if (staying.contains(newcomer->peer)) continue;
+    for (const NodeProfile* spare : machines) {
+      if (std::ranges::count(holders, spare) > 0) continue;
+      if (++trials > kMostTrials) return std::nullopt;
+      const NodeProfile* before = std::exchange(newcomer, spare);
+      const Pairs::Exposure now = exposure(holders, line);
+      if (now <= allowed) return holders;
+      if (now >= least) newcomer = before;
+      least = std::min(least, now);
+    }
+  }
+  return std::nullopt;
+}
+
 /// Grants the wishes, and deals out the partners that are left, even one to itself.
 std::vector<int> completed(std::vector<int> partners) {
   std::vector<bool> is_taken(partners.size());
@@ -134,7 +158,8 @@ bool natural_less(const std::string& one, const std::string& other) {
 
 void put_in_line(Machines& machines) { std::ranges::sort(machines, comes_before); }
 
-Machines choose_holders(const Machines& machines, int count, const Peer& favourite) {
+Machines choose_holders(const Machines& machines, int count, const Peer& favourite,
+                        const std::set<Peer>& survivors) {
   Machines line = machines;
   put_in_line(line);
   std::vector<Machines> choices{{machines.begin(), machines.begin() + count}};  // The best first.
@@ -152,8 +177,13 @@ Machines choose_holders(const Machines& machines, int count, const Peer& favouri
   }
   choices.push_back(spread);
   for (Machines& choice : choices) choice = balanced(std::move(choice), line);
-  return *std::ranges::min_element(choices, {},
-                                   [&](const Machines& choice) { return exposure(choice, line); });
+  const Machines& safest = *std::ranges::min_element(
+      choices, {}, [&](const Machines& choice) { return exposure(choice, line); });
+  if (survivors.empty() || &safest == &choices.front()) return safest;
+  std::set<Peer> staying = survivors;
+  if (std::ssize(survivors) >= count) staying.insert(favourite);  // No seat is vacant.
+  return with_other_spares(choices.front(), machines, staying, line, exposure(safest, line))
+      .value_or(safest);
 }
 
 std::vector<int> choose_partners(const Machines& holders) {

@@ -135,7 +135,9 @@ std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines 
   std::ranges::stable_partition(machines,
                                 [&](auto* one) { return !last_resorts.contains(one->peer); });
   std::ranges::stable_partition(machines, coordinates);
-  Machines holders = choose_holders(machines, count, coordinator);
+  std::set<Peer> survivors;
+  for (const CopySource& source : sources) survivors.insert(source.peer);
+  Machines holders = choose_holders(machines, count, coordinator, survivors);
   put_in_line(holders);
   put_holders_first(holders, sources);
   const auto workers = deal(job, holders, std::min(count, job.machines));

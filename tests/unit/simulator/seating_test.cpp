@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -83,6 +84,69 @@ TEST(Seating, ALossLeavesEverySurvivorItsTiles) {
       for (int seat = 0; seat < count; ++seat)
         EXPECT_EQ(after.seats.at(seat).peer == before.seats.at(seat).peer, seat != lost)
             << "seat " << seat << " of " << count << ", after losing " << lost;
+    }
+  }
+}
+
+/// Whether some pairing puts each holder's partner at least a third of the `line` away.
+bool can_be_apart(const Machines& line, const Machines& holders) {
+  const auto place = [&](int holder) { return std::ranges::find(line, holders[holder]); };
+  std::vector<int> partners(holders.size());
+  std::iota(partners.begin(), partners.end(), 0);
+  while (std::ranges::next_permutation(partners).found) {
+    bool are_apart = true;
+    for (int holder = 0; holder < std::ssize(holders); ++holder)
+      are_apart &= 3 * std::abs(place(holder) - place(partners[holder])) >= std::ssize(line);
+    if (are_apart) return true;
+  }
+  return false;
+}
+
+void expect_no_needless_move(const JobTerms& job, const Machines& all, const Peer& first,
+                             int lost) {
+  const Roster before = seat_machines(job, {}, all, {}, first)->roster;
+  const Peer& gone = before.seats.at(lost).peer;
+  Machines living = all;
+  std::erase_if(living, [&](auto* one) { return one->peer == gone; });
+  Machines survivors;
+  Machines spares;
+  std::vector<CopySource> sources;
+  for (const NodeProfile* one : living) {
+    const int seat = before.seat_of(one->peer).value();
+    (before.is_spare(seat) ? spares : survivors).push_back(one);
+    if (before.is_spare(seat)) continue;
+    for (const TileRun tiles : {before.tiles_of(seat), before.guarded_by(seat)})
+      sources.push_back({one->peer, {}, tiles});
+  }
+  const auto would_do = [&](const NodeProfile* spare) {
+    Machines holders = survivors;
+    holders.push_back(spare);
+    return can_be_apart(living, holders);
+  };
+  if (std::ranges::none_of(spares, would_do)) return;
+  const Roster after =
+      seat_machines(job, {}, living, sources, first == gone ? survivors[0]->peer : first)->roster;
+  const auto stays = [&](auto* one) {
+    return after.seat_of(one->peer) == before.seat_of(one->peer);
+  };
+  EXPECT_TRUE(std::ranges::all_of(survivors, stays))
+      << job.machines << " of " << all.size() << ", led by " << first << ", without " << gone;
+}
+
+// Of five machines only the first, third and fifth are all a third apart, whoever has survived.
+TEST(Seating, ASurvivorIsMovedOnlyIfNoSpareWouldKeepTheCopiesApart) {
+  for (int count = 2; count <= 6; ++count) {
+    for (int spares = 2; spares <= 6; ++spares) {
+      std::deque<NodeProfile> profiles;
+      Machines all;
+      for (int i = 0; i < count + spares; ++i) {
+        const std::string name = "node" + std::to_string(i);
+        all.push_back(&profiles.emplace_back(NodeProfile{.peer = name, .name = name}));
+      }
+      const JobTerms job{.processes = count, .tiles = count, .machines = count};
+      for (const NodeProfile* first : all)
+        for (int lost = 0; lost < count; ++lost)
+          expect_no_needless_move(job, all, first->peer, lost);
     }
   }
 }
