@@ -13,7 +13,7 @@ import pytest
 
 from faults.conftest import Program
 from faults.jobs import Job, library
-from support import events_in, wait_until
+from support import events_in, files_in, wait_until
 
 
 def cost_of(job, name):
@@ -33,16 +33,23 @@ def test_a_machine_whose_workers_are_killed_between_saves_is_replaced(integer_jo
 
 
 def test_calls_to_spares_that_are_switched_off_are_held_against_nobody(tessel, integers, namespaces):
-    program = tessel.write("""extern fn usleep(microseconds: i32) -> i32 from "libc.so.6"
+    nap = library(tessel, "nap.so", '#include <unistd.h>\nlong nap(long k) { return access("HERE/control/slow", F_OK) ? 0 : usleep(20000); }')
+    program = tessel.write(f"""extern fn nap(k: int) -> int from "{nap}"
 var a: [0..1000] int
-iterate k in 0..100000 { a = (a + k + sum(a)) % 1009; assert usleep(20000) == 0 }""")
-    job = Job(tessel, Program([program], integers.saboteur, {}, "")).start(machines=6, spares=5, processes=6, namespaces=namespaces)
+iterate k in 0..5000 {{ a = (a + k + sum(a)) % 1009; assert nap(k) == 0; if k % 100 == 0 {{ print sum(a) }} }}
+output a""")
+    printed = tessel("run", program, "--tiles", 6, "-n", 1, "--output", "expected").stdout
+    job = Job(tessel, Program([program], integers.saboteur, files_in(tessel.directory / "expected"), printed))
+    job.start(machines=6, spares=5, processes=6, namespaces=namespaces)
     for spare in sorted(set(job.nodes) - set(job.working()) - {job.coordinator()})[:3]:
         namespaces.isolate(spare)
         job.kill(spare)
         namespaces.forget(spare)
     time.sleep(50)
     assert job.status()["state"] == "running" and not job.events("straggler") and not job.events("resumed")
+    job.hurry()
+    assert job.client.wait().stdout == printed and not job.events("resumed")
+    job.assert_outputs()
 
 
 @pytest.mark.parametrize("role", ["coordinator", "follower"])
