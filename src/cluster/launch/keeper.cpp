@@ -291,6 +291,7 @@ class Keeper {
   void act(const does::LetNodesGo&) { fleet_.let_go(); }
   void act(const does::StopJob&) { client_->watcher().stop(); }
   void act(const does::AcceptOlder&) { client_->watcher().accept_older(); }
+  void act(const does::AllowResize&) { client_->watcher().allow_resize(); }
   void act(const does::Say& words) { say(words.text); }
 
   void act(const does::Stay& stay) try {

@@ -170,6 +170,7 @@ class Visit {
     if (!lock_) {
       attach(*earlier);
       tune();
+      if (request_.allow_resize) ledger_.book().ask(life::Wish::allow_resize);
       ledger_.book().ask(request_.consent.given ? life::Wish::accept_older : life::Wish::revive);
     } else if (const auto outcome = prepare(earlier)) {
       return outcome;

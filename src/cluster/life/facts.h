@@ -144,6 +144,7 @@ enum class Wish : std::uint8_t {
   leave,         // The command finds no node. If the keeper finds none either, it makes way.
   revive,        // Start again any machine that a paused job has lost.
   accept_older,  // The same, but if they do not come, give up the checkpoint that they hold.
+  allow_resize,  // From now on, go on with fewer processes rather than pause.
 };
 /// Of the keeper that is at work. Commands come one at a time, and so can number these.
 struct Asked {

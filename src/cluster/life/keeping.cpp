@@ -96,6 +96,7 @@ class Step {
       if (asked.serial <= state_.last_wish) continue;
       state_.last_wish = asked.serial;
       if (asked.wish == Wish::accept_older) act(does::AcceptOlder{});
+      if (asked.wish == Wish::allow_resize) act(does::AllowResize{});
       if (asked.wish != Wish::leave) ask_revival();
       // A later wish takes back the offer.
       if (asked.wish == Wish::leave && asked.serial == facts.last_asked) weigh_offer(asked.serial);

@@ -109,6 +109,7 @@ struct Ask {
 };
 struct StopJob {};
 struct AcceptOlder {};
+struct AllowResize {};
 struct Say {
   std::string text;
 };
@@ -139,10 +140,10 @@ struct Vanish {};  // At once, as if killed. The job goes on.
 
 using Action =
     std::variant<does::StartNodes, does::InviteNodes, does::SendNodesAway, does::KillNodes,
-                 does::LetNodesGo, does::Ask, does::StopJob, does::AcceptOlder, does::Say,
-                 does::Stay, does::SyncLogSoon, does::SyncLog, does::RecordEnd, does::RestoreTerms,
-                 does::LeaveSigns, does::ShutOut, does::Conclude, does::Announce, does::Quit,
-                 does::Vanish>;
+                 does::LetNodesGo, does::Ask, does::StopJob, does::AcceptOlder, does::AllowResize,
+                 does::Say, does::Stay, does::SyncLogSoon, does::SyncLog, does::RecordEnd,
+                 does::RestoreTerms, does::LeaveSigns, does::ShutOut, does::Conclude,
+                 does::Announce, does::Quit, does::Vanish>;
 /// To be done in order. If `SyncLog` or `RecordEnd` fails, the rest are left undone.
 using Actions = std::vector<Action>;
 

@@ -185,6 +185,11 @@ void Watcher::accept_older() {
   if (!followed_.coordinator.empty()) attach();
 }
 
+void Watcher::allow_resize() {
+  if (std::exchange(job_.may_shrink, true)) return;
+  if (!ending_ && !is_appointing_ && has_coordinator()) attach();
+}
+
 void Watcher::look_at_archive() {
   ++look_.age;
   const auto explain = [this](const std::string& trouble) {

@@ -72,6 +72,8 @@ class Watcher {
   bool expects_end() const { return ending_ || (has_coordinator() && is_job_stopping_); }
   /// The user agrees to give up what the present pause names. Without one, this does nothing.
   void accept_older();
+  /// The user lets the job shrink. See `JobTerms::may_shrink`.
+  void allow_resize();
   /// For `record_end`: the job will need its last checkpoint again.
   void keep_checkpoint() { ending_.value().is_whole = false; }
   /// The user has asked for one more.
