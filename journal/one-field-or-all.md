@@ -32,7 +32,7 @@ In generic code a tuple of numbers without names is no longer shared out by an o
 - `x / norm(x)` in a user's generic function needs a `let`, if it is given a record.
 - The library is exempt from the first two faces. `side_norms` and GMRES's `dot[c in R](basis[k, c], v[c])` are totals along some dimensions, and copying each column first would cost a pass and a round for each. A user who writes such a solver for records must make that copy.
 - **A named total still covers all the fields.** `let centre = mean(x)` and `x - centre` is accepted, and is not the function of each field. So is a total that is stored to a plain array (also under a mask, or by a scatter), passed to a call that stands alone, or made a default. The manual says so.
-  A parameter without a type takes a record as a record, so `fn(v) = v - mean(v)` has a total too.
+  A parameter without a type takes a record as a record, so `fn(v) = v - mean(v)` has a total too, unless a user's generic function passed it on.
 
 ## The tests
 `tests/random/generic_programs.py` draws a generic function, and compares it on a record with the same function on each field. One term in five has two readings on purpose. It draws no named total.

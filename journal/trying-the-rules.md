@@ -14,6 +14,24 @@ Most earlier fixes had made new bugs, so each rule was tried on the real program
 | Look-ups of rows, early faces, updates in place, `cgls`, shared keys | 58, 36 and 70 random programs; 400 problems; 8 bad sets of keys | No wrong value or false convergence. `gradient_test` passed a zero gradient when a constant swamped the value; it now gives NaN |
 | [Kept states](kept-states.md) | 31 programs, with a reduction whose order shows | No wrong value. A file does not record its reduction, as the manual now says |
 
+## A record means its fields, or is refused: a second trial
+
+Another model read the checker for ways past the rule, and then tried them. It took about 15 minutes by the clock, not 30: it stopped when a second batch of probes found only one new kind.
+There were 251 generic functions, each on four shapes of record and against the same function on each field. They used the library's quantiles, transforms, kept states and solvers.
+One program gave all seven solvers and both tests a record with two ranks, two borders and a number.
+
+| Found | Example | Now |
+|---|---|---|
+| A column's mean, by a slice, covered all the fields | `let centre = mean[R, j](x)` | Refused: a slice or a plain range does not take a dimension |
+| A helper without types hid a total, also through a solver | `fn centre(v) = mean(v)` and `x - centre(x)` | Refused: a shape remembers that a user's generic function passed it on |
+| A total in a prefix | `[0..size(R) div 2] y = 0` | Refused |
+| A total as a function's array result | `fn filled<Q>(a: [Q] f64) -> [Q] f64 = mean(a)` | Refused |
+| `lsmr_many` refused a record for `x` | | Mended |
+| `lbfgs` refused a record whose fields have borders, as the manual's `Model` has | | Mended |
+
+The other differences were totals as the manual defines them: named by `let`, passed as an argument, or deciding an `if` or a loop.
+Two refusals are needless but safe, and stay: `norm([x[i], z[i]])` at one field, and a local function with a parameter over the outer function's `R`.
+
 ## The earlier rounds' reproducers
 
 All 445 were run after the rules had landed, and 436 are right. Nine of those needed a second run, because the first had linked the NFS guest's folder where it must be copied. None of the rest shows a wrong value that the manual does not announce.

@@ -35,6 +35,15 @@ MEANINGS = {
     "named_weights": (generic("y = x * (a = 2, b = 3)"), "[6 6 6]"),
     "along_the_index": ("var d: ([0..3] f64, [0..2] f64) = 1\n" + generic("[i in R] y = sum[i]((i + 1) * x)", "f(d).1"), "[3 3]"),
     "wider_number": ("record Shot { a: [Line] f32, at: f64 }\nfn last<R, T>(x: [R] T) = max(x)\nprint int(last(Shot(1, 1700000050)))", "1700000050"),
+    "helper_of_a_named_record": ("let halved = fn(v) = v / max(v)\n" + generic("y = 2 * x", "halved(f(model)).a"), "[0.5 0.5 0.5]"),
+    "gradient_with_borders": (
+        "import solvers\nrecord Fields { a, b: [Line] f64 border clamp }\nvar x: Fields\n"
+        "fn bowl(v: Fields, inout slope: Fields) -> f64 { slope = v - (1, 2); return sum(slope^2) / 2 }\n"
+        "let least = lbfgs(bowl, x)\nprint \"{x.b[0]:.3f}\"", "2.000",
+    ),
+    "many_sides": (
+        "import solvers\nvar x: Gather\nlet outcomes = lsmr_many(fn(v) = 2 * v, fn(v) = 2 * v, gather, x)\nprint \"{x.n[0, 0]:.3f}\"", "5.000",
+    ),
     "leading_number": (
         "record Shifted { shift: f64, a: [Line] f64 }\nvar u, v: Shifted = 1\n(u, v) += 2 * (v, 2 * u)\n"
         "fn f<R>(x: [R] f64) { var y: [R] f64 border like(x) = x; return sum(y) }\nprint f(u), f(v)",
@@ -74,6 +83,13 @@ def help_for(tessel, text):
     "fn below(v: f64) = count(x < v); y = below(x)",
     "fn at(k: int) = x[k]; fn outer(k: int) = at(0); [i in R] y = outer(i)",
     "fn call(g: fn) = g(); [i in R] y = call(fn() = sum[j in R where j <= i](x[j]))",
+    "fn centred(v) = v - mean(v); y = centred(x)",
+    "fn centre(v) = mean(v); y = x - centre(x)",
+    "fn length(v) = size(v); fn outer(v) = length(v); y = x / outer(x)",
+    "fn shrink_to_one(inout v) { v /= max(v) }; y = x; shrink_to_one(y)",
+    "fn filled<Q>(v: [Q] f64) -> [Q] f64 = mean(v); y = x - filled(x)",
+    "[0..size(R) div 2] y = 1",
+    "[i in 0..3 where i < size(R) div 2] y[i] = 1",
     "let up_to = fn(v, k) = sum[j in region_of(v) where j <= k](v[j]); [i in R] y = up_to(x, i)",
 ])
 def test_generic_code_is_shown_a_call_for_each_field(tessel, body):
@@ -87,6 +103,8 @@ def test_generic_code_is_shown_a_call_for_each_field(tessel, body):
     "[i in R, j in S] y = sum[k in R, l in S where l == j](x[k, l])",
     "var means: [S] f64; [j in S] means = mean[k in R](x[k, j]); [R, j in S] y = x - means[j]",
     "for j in S { let centre = mean[k in R](x[k, j]); [i in R] y[i, j] = centre }",
+    "for j in S { let centre = mean[R, j](x); [i in R] y[i, j] = centre }",
+    "let before_the_onset = mean[R, 0..2](x); y = x - before_the_onset",
 ])
 def test_a_column_is_not_reduced_over_all_the_fields(tessel, body):
     assert help_for(tessel, plane(body)).startswith("for each field, write `f(gather.z)` and `f(gather.n)`; for all, ")
@@ -99,6 +117,7 @@ def test_a_column_is_not_reduced_over_all_the_fields(tessel, body):
     ("fn cell(k: int) = weights[k]\n" + generic("fn e(k: int) = x[k]; print sum[i in R]((cell(i), e(i)))"), "`weights.a` and `weights.b`"),
     ("fn f<R, S>(x: [R] f64, w: [S] f64) { var y = x; [i in R] y = sum[j in S](i * w[j]); return y }\nprint f(model, picks)",
      "`f(model.a, picks.0)` and `f(model.b, picks.1)`"),
+    ("import solvers\n" + generic("let outcome = cg(fn(v) = 3 * v + mean(v), x, y)"), "`f(model.a)` and `f(model.b)`"),
     (generic("print sum(x * (1, 2))"), "give its parts the names of the fields"),
     ("record Shifted { a: [Line] f64, b: f64 }\nfn f<R>(x: [R] f64 border 0) = sum[grow(R, 2)](x)\nprint f(Shifted(1, 2))", "over `[0..1]`")])
 def test_refusal(tessel, text, cure):

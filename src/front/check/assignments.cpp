@@ -142,6 +142,8 @@ void check_assign(Context& context, const syntax::Assign& statement, Span span) 
   if (assigns_rows(context, statement)) return check_rows(context, statement, span);
   if (statement.target.kind != Kind::tuple && !statement.target.is_name("_")) {
     FormulaType type;
+    for (const Domain& prefix : context.domains)
+      if (prefix.total) type.total = prefix.total;
     const std::size_t emitted = context.out->size();
     std::vector<FieldStore> stores = check_each_field(
         context, statement, type,

@@ -242,6 +242,10 @@ bool is_generic_group(const std::optional<ArrayExpr>& argument) {
   return argument && group_in(*argument) && group_in(*argument)->shape.is_generic;
 }
 
+bool is_for_users_generic(const std::optional<ArrayExpr>& argument) {
+  return argument && group_in(*argument) && group_in(*argument)->shape.is_for_users_generic;
+}
+
 /// A call for each element is bound again for each field, with all that its defaults do.
 void refuse_repeated_changes(const Context& context, std::span<const tree::Stmt> binding,
                              Span call) {
@@ -255,14 +259,17 @@ void refuse_repeated_changes(const Context& context, std::span<const tree::Stmt>
 std::optional<Entity> call_with(Context& context, const FunctionName& declared, Arguments arguments,
                                 Span span, Stands stands, bool is_repeated = false) {
   const bool is_generic = std::ranges::any_of(arguments, is_generic_group);
+  const bool is_for_users = std::ranges::any_of(arguments, is_for_users_generic);
   const FunctionName function = specialise(context, declared, arguments);
   const std::size_t emitted = context.out->size();
   CallBinding binding = bind_arguments(context, signature_of(function), std::move(arguments), span);
   if (is_repeated) refuse_repeated_changes(context, std::span(*context.out).subspan(emitted), span);
   join_split_names(context, *function.syntax, binding.names.scopes.back());
   std::optional<Entity> result = call_bound(context, function, std::move(binding), span, stands);
-  if (Group* group = result ? std::get_if<Group>(&*result) : nullptr; group && !is_generic)
-    group->shape = as_generic(std::move(group->shape), false);
+  if (Group* group = result ? std::get_if<Group>(&*result) : nullptr) {
+    if (!is_generic) group->shape = as_generic(std::move(group->shape), false);
+    group->shape.is_for_users_generic = is_for_users;
+  }
   return result;
 }
 
@@ -305,14 +312,18 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
         require_one_meaning(context, *group_in(*arguments[i]), call.span,
                             [&] { call_anything(context, call, stands); });
     const Temporarily for_each(context.call_for_each_field, spell_calls(context, call, arguments));
-    const bool is_generic = function->captures || std::ranges::any_of(arguments, is_generic_group);
+    const bool is_generic = function->captures ||
+                            std::ranges::any_of(arguments, is_generic_group) ||
+                            std::ranges::any_of(arguments, is_for_users_generic);
     const std::optional<Shape> earlier = std::exchange(context.routine.total, std::nullopt);
     std::optional<Entity> result = call_with(context, callee_here, std::move(arguments), call.span,
                                              stands, call.expansion != nullptr);
     // A result without fields that rests on a total is one too.
-    if (const std::optional<Shape> total = std::exchange(context.routine.total, earlier);
-        total && !(result && std::holds_alternative<Group>(*result)))
+    if (std::optional<Shape> total = std::exchange(context.routine.total, earlier);
+        total && !(result && std::holds_alternative<Group>(*result))) {
+      total->is_for_users_generic &= is_generic;
       note_total(context, call, as_generic(*total, is_generic));
+    }
     return result;
   }
   if (const auto* record = std::get_if<RecordName>(&named))

@@ -119,6 +119,13 @@ struct BlockRead {
   Expr value;
 };
 
+/// A reduction or a `size` that covers all the fields of a group. See field_indices.h.
+struct Total {
+  Span span;
+  Shape shape;
+  std::string for_each_field;  // What to write instead.
+};
+
 /// The iteration space of a parallel statement or a reduction that is being checked.
 struct Domain {
   /// Until it has a region a domain is open: in `x = y + 1` it adopts that of `x`.
@@ -141,7 +148,8 @@ struct Domain {
   std::vector<std::pair<VariableId, Dimension>> block_used_for;  // The same, of all statements.
   bool is_reduction = false;
   bool names_indices = false;
-  bool has_adopted = false;  // No region was written, so all arrays read whole must agree.
+  bool has_adopted = false;    // No region was written, so all arrays read whole must agree.
+  std::optional<Total> total;  // The first in a statement's prefix.
 
   // What `require_one_reading` judges a reduction by.
   std::vector<BareRead> reads;
@@ -254,12 +262,7 @@ struct FormulaType {
   FieldNames names;                      // In all its groups.
   std::set<DimensionName> shared_names;  // Such as that of S, for a generic `[R, S]`.
 
-  struct Total {
-    Span span;
-    Shape shape;
-    std::string for_each_field;  // What to write instead.
-  };
-  std::optional<Total> total;  // The first in it. See field_indices.h.
+  std::optional<Total> total;  // The first in it.
 };
 
 /// A parameter or a generic that `specialise` has split into one for each field.

@@ -86,8 +86,9 @@ struct Shape {
   std::vector<Shape> parts;
   bool may_be_one_array = false;  // See ambiguous_tuples.h.
   bool is_generic = false;  // It is over a generic region, in code that may be meant for one array.
-  bool was_generic = false;      // A parameter without a type was given such a group.
-  bool has_made_tuples = false;  // A call for each element made them, as in `rotate(u, v)`.
+  bool was_generic = false;           // A parameter without a type was given such a group.
+  bool is_for_users_generic = false;  // A generic function outside the library has passed it on.
+  bool has_made_tuples = false;       // A call for each element made them, as in `rotate(u, v)`.
 };
 
 struct ArrayExpr;

@@ -89,7 +89,7 @@ void find_groups(const Context& context, const Syntax& written, const Shape& sha
 
 /// In generic code, each field is given a call of its own.
 std::string cure_for_each_field(const Context& context, const Syntax& written, const Shape& shape) {
-  return shape.is_generic && !context.call_for_each_field.empty()
+  return (shape.is_generic || shape.is_for_users_generic) && !context.call_for_each_field.empty()
              ? context.call_for_each_field
              : spell_for_each_field(context, written, shape);
 }
@@ -196,16 +196,21 @@ void require_within_field(const Context& context, const Syntax& reduction, const
 
 void require_every_dimension(const Context& context, const Syntax& total, const FormulaType& type,
                              std::size_t field, const Domain& domain) {
-  if (context.names.module->is_library || !type.is_for_one_array() ||
-      std::ssize(domain.indices) >= type.ranks[field])
+  if (context.names.module->is_library ||
+      !(type.is_for_one_array() || type.shape->is_for_users_generic))
     return;
+  // A slice or a plain range, as in `[R, j]`, does not take a dimension that has a name.
+  const auto takes_dimension = [&](VariableId index) {
+    return context.variables[index].dimension.name != 0 || type.names[field].contains(0);
+  };
+  if (std::ranges::count_if(domain.indices, takes_dimension) >= type.ranks[field]) return;
   refuse(context, total.span, *type.shape, "it runs along only some of their dimensions",
          cure_for_each_field(context, total, *type.shape),
          "copy that part first, as in `[k in R] column = x[k, j]`, and reduce the copy");
 }
 
 void note_total(Context& context, const Syntax& total, const Shape& shape) {
-  if (shape.is_generic) context.routine.total = shape;
+  if (shape.is_generic || shape.is_for_users_generic) context.routine.total = shape;
   if (FormulaType* type = context.names.typing;
       type && !type->total && !context.names.module->is_library)
     type->total = {total.span, shape, cure_for_each_field(context, total, shape)};
@@ -213,7 +218,8 @@ void note_total(Context& context, const Syntax& total, const Shape& shape) {
 
 void refuse_total_at_one_field(const Context& context, const FormulaType& type) {
   if (type.total && type.shape &&
-      (type.is_for_one_array() || (type.shape->was_generic && type.total->shape.is_generic)))
+      (type.is_for_one_array() || type.shape->is_for_users_generic ||
+       (type.shape->was_generic && type.total->shape.is_generic)))
     refuse(context, type.total->span, type.total->shape,
            "it stands in a formula that is computed for one field at a time",
            type.total->for_each_field, "name it first with `let`");

@@ -7,9 +7,10 @@
 //   sum[j in R](w(i, j) * x[j])   runs along the field's own region from its own index, so it stays
 //                                 within that field. No other reduction over fields may use `i`.
 //   x - mean(x)                   has a total in the work at one field. `let` must name it first.
-//   mean[k in R](x[k, s])         is a total that leaves out a dimension.
+//   mean[k in R](x[k, s])         is a total that leaves out a dimension, as `mean[R, s](x)` is.
 //   f(x, i)                       is tied, and may use a group only by naming a field: `x.vp[k]`.
 //
+// A helper whose parameter has no type has the same totals as the generic function that calls it.
 // The library is written for groups as long vectors, so its totals are taken as they stand.
 #pragma once
 

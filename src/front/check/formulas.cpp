@@ -104,6 +104,7 @@ void add_group(Context& context, const Group& group, Takes takes, Span span) {
   shape.may_be_one_array = earlier.may_be_one_array && group.shape.may_be_one_array;
   shape.is_generic = earlier.is_generic || group.shape.is_generic;
   shape.was_generic = earlier.was_generic || group.shape.was_generic;
+  shape.is_for_users_generic = earlier.is_for_users_generic || group.shape.is_for_users_generic;
   shape.has_made_tuples = earlier.has_made_tuples || group.shape.has_made_tuples;
   if (shape.may_be_one_array) context.tuple_in_doubt = std::make_shared<Group>(group);
   note_names(context, group, *type);

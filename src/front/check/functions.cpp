@@ -9,6 +9,7 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/group_results.h"
+#include "front/check/group_statements.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
 #include "front/check/per_element.h"
@@ -340,7 +341,8 @@ void check_return(Context& context, const syntax::Return& statement, Span span) 
 
   Temporarily domains(context.domains, {});
   if (routine.result && routine.result->group)
-    return return_group(context, check_group(context, *statement.value), span);
+    return return_group(
+        context, check_for_fields(context, *statement.value, routine.result->group->shape), span);
   if (routine.result && routine.result->rank == 0)
     return return_value(context, check_entity(context, *statement.value), statement.value->span);
   ArrayExpr whole = check_fields(context, *statement.value, routine.result_region);

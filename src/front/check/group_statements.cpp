@@ -123,17 +123,19 @@ bool has_type(Context& context, const ArrayView& view, const FieldType& type) {
 
 }  // namespace
 
+ArrayExpr check_for_fields(Context& context, const Syntax& value, const Shape& shape) {
+  FormulaType store{.shape = shape};
+  const Temporarily around(context.names.typing, &store);
+  ArrayExpr whole = check_group(context, value);
+  refuse_total_at_one_field(context, store);
+  return whole;
+}
+
 void declare_typed_groups(Context& context, const syntax::Declare& written, const GroupType& type) {
   const Temporarily domains(context.domains, {});
   std::vector<ArrayExpr> values;
-  if (written.value) {
-    // The first value goes to each field, as in an assignment.
-    FormulaType store{.shape = type.shape};
-    const Temporarily around(context.names.typing, &store);
-    ArrayExpr whole = check_group(context, *written.value);
-    refuse_total_at_one_field(context, store);
-    values = split(context, std::move(whole), type.shape);
-  }
+  if (written.value)
+    values = split(context, check_for_fields(context, *written.value, type.shape), type.shape);
   std::vector<Group> groups;
   for (const Syntax* pattern : written.patterns())
     groups.push_back(

@@ -5,6 +5,9 @@
 
 namespace tessel::check {
 
+/// A first value or a result, which goes to each field of `shape` as in an assignment.
+ArrayExpr check_for_fields(Context& context, const Syntax& value, const Shape& shape);
+
 void declare_typed_groups(Context& context, const syntax::Declare& written, const GroupType& type);
 
 /// Names a copy of `group`. Arrays from `first_new` on have no other name, so they are not copied.

@@ -102,9 +102,9 @@ std::vector<std::string> suffixes_of(const Shape& shape) {
 }
 
 std::string shape_key(const Shape& shape) {
-  std::string key =
-      fmt::format("{}{:d}{:d}{:d}{:d}{}(", shape.record, shape.may_be_one_array, shape.is_generic,
-                  shape.was_generic, shape.has_made_tuples, fmt::join(shape.names, ","));
+  std::string key = fmt::format("{}{:d}{:d}{:d}{:d}{:d}{}(", shape.record, shape.may_be_one_array,
+                                shape.is_generic, shape.was_generic, shape.is_for_users_generic,
+                                shape.has_made_tuples, fmt::join(shape.names, ","));
   for (const Shape& part : shape.parts) key += shape_key(part);
   return key + ")";
 }

@@ -135,6 +135,7 @@ void check_prefixed(Context& context, const syntax::Prefixed& prefixed) {
     return Prefix{*scope, *domain};
   };
   std::vector<Prefix> prefixes = check_each_field(context, prefixed.domain, type, check_prefix);
+  prefixes[0].domain.total = type.total;
   if (!type.shape) return check_over_one_region(context, prefixed, std::move(prefixes[0]));
   std::vector<Domain*> domains;
   for (Prefix& prefix : prefixes) domains.push_back(&prefix.domain);

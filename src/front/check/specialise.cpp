@@ -81,7 +81,7 @@ class Splitter {
       // The fields keep their names, whichever argument has them.
       if (region && own && region->shape.names.empty() &&
           suffixes_of(*own).size() == suffixes_of(region->shape).size())
-        names[region - names.data()].shape = as_generic(*own, true);
+        names[region - names.data()].shape = over_generic(*own);
     }
     for (const syntax::Parameter& parameter : written_.parameters)
       if (const SplitName* region = split_region(parameter.type))
@@ -124,6 +124,11 @@ class Splitter {
     return whole ? whole->shape : Shape{};
   }
 
+  Shape over_generic(Shape shape) const {
+    shape.is_for_users_generic |= !function_.module->is_library;
+    return as_generic(std::move(shape), true);
+  }
+
   std::vector<syntax::Name> generic_regions(const TypeExpr& type) const {
     std::vector<syntax::Name> regions;
     if (type.kind != Kind::array) return regions;
@@ -145,7 +150,7 @@ class Splitter {
     const auto regions = generic_regions(type);
     if (!regions.empty() && !split_region(type))
       names.push_back(
-          {differ_only_later(i) ? regions.back() : regions.front(), as_generic(shape, true)});
+          {differ_only_later(i) ? regions.back() : regions.front(), over_generic(shape)});
   }
 
   /// Whether the fields of an argument agree in their first dimension, and not in their last. That
