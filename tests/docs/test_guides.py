@@ -70,7 +70,7 @@ def anchors_of(page):
 
 
 def test_links_between_documents_lead_somewhere():
-    for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), ROOT / "journal/README.md"]:
+    for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("src/**/*.md"), *ROOT.glob("journal/release-*.md"), ROOT / "journal/README.md"]:
         prose = re.sub(r"```.*?```|`[^`]*`", "", page.read_text(), flags=re.DOTALL)
         for file, anchor in re.findall(r"\]\(([\w./-]+\.\w+)?(?:#([\w-]*))?\)", prose):
             target = page.parent / file if file else page

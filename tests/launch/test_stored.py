@@ -23,7 +23,7 @@ def xxh3(data, seed):
 
 
 def renumber(folder, number):
-    """Rewrites the headers as docs/stored-jobs.md lays them out. Release 0.1.0 had zeros there."""
+    """Rewrites the headers as src/cluster/STORED.md lays them out. Release 0.1.0 had zeros there."""
     for path in [*folder.rglob("pledge.?"), *folder.rglob("commit.?")]:
         data = bytearray(path.read_bytes())
         if not data:
