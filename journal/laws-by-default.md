@@ -13,7 +13,7 @@ That command could not simply be turned on. It took up to 10 s, and it faults re
 | Run a doubtful `commutative` in order | None | | Only that law; `tessel export` would have to reach the same verdict | Not built |
 | **A lazy rehearsal** before the job | None where it reaches | A rare case that the sample lacks | None to the job: the plan and the bits are as before | Built |
 
-`front/interpret/laws.h` has the table by which the three kinds of evidence decide. Real elements are computed only for a reduction that some made-up family has faulted, so most programs never open an input for this.
+`front/interpret/laws.h` has the table by which the three kinds of evidence decide. At first, real elements were computed only for a reduction that some made-up family had faulted. [A second trial](trying-the-rules.md#the-laws-again) ended that.
 
 **The rehearsal** notes each parallel statement with the values in sight, and computes an element when it is asked for. Eight stretches of 128 elements from a 100,000 × 100,000 grid, after three smoothing steps, take under 0.2 s.
 Whatever it cannot afford is unknown, and so is all that the statement could have changed. It never guesses a value, since a refusal rests on it.
@@ -53,7 +53,8 @@ For the 57 programs that declare one, the check takes a median of 0.04 s of proc
 
 ## What is left
 - A fault that shows only on some inputs (ties, say), in a reduction whose elements cannot be had, gets a warning and runs. The trial inside the job would close that.
-- A precondition that no family meets, on elements that cannot be had, is refused. The message says to `assert` it.
+- A precondition that no family meets, on elements that cannot be had, is refused unless the program's own statements establish it. The message says to `assert` it.
+- A long job is sampled, so a precondition that holds at first and fails in a later trip may go unseen.
 - Reductions that call an extern function are tried only by `--laws`: the library may be on the nodes alone, and may crash on made-up arguments.
 
 ## An older reproducer that the check breaks

@@ -32,6 +32,20 @@ One program gave all seven solvers and both tests a record with two ranks, two b
 The other differences were totals as the manual defines them: named by `let`, passed as an argument, or deciding an `if` or a loop.
 Two refusals are needless but safe, and stay: `norm([x[i], z[i]])` at one field, and a local function with a parameter over the outer function's `R`.
 
+## The laws again
+
+A second model read the check's code for ways to break it, and wrote 23 faulty and 14 lawful programs for those. It also started the 61 programs with a reduction that the repository and the outside sets hold; none is refused or warned of.
+That took 8 minutes by the clock, the fixes included, and not the half hour that was asked for. **Twelve faulty reductions ran without a word, and three lawful ones were refused.**
+
+| Found | Cause | Cure |
+|---|---|---|
+| A `combine` that is wrong only for a NaN, a date, or a sample over the clipping level (5) | The job's elements were tried only after a made-up one had failed | They always are. Made-up numbers also fall on both sides of each threshold, be it a literal, a parameter or a `let` |
+| A smoothing factor hid a fault (3), and a starting value made one up (1) | A parameter that came through a function was taken as 1, and only the first use's was tried | Up to four sets of the rehearsal's parameters replace it, even if no element can be had |
+| The very `average` that began all this ran, in a key, a subscript or a region, or under a tunable (4) | "All elements were seen, and there were none" was the default, and the rehearsal did not look there | It looks everywhere, never claims that of a program with a tunable, and does not count elements that it could not try |
+| Unit phasors and direction cosines from a solver's result were refused (2) | No family has that precondition, and the elements cannot be had | A last rehearsal makes up only what it cannot compute, so `exp(1i * x)` keeps its length. Such a reduction runs, with a warning |
+
+One miss remains: elements that keep a precondition in the first trips, and break it in the third, which the rehearsal passes over. The main job's check takes as long as before.
+
 ## The earlier rounds' reproducers
 
 All 445 were run after the rules had landed, and 436 are right. Nine of those needed a second run, because the first had linked the NFS guest's folder where it must be copied. None of the rest shows a wrong value that the manual does not announce.

@@ -19,6 +19,8 @@ using Kind = Trials::Outcome::Kind;
 // Work for all of a program's reductions together, and rounds of all the laws for each family.
 constexpr std::int64_t kWorkToSuspect = 3'000'000, kWorkForOwn = 1'500'000;
 constexpr std::int64_t kWorkToConvict = 6'000'000, kWorkWhenAsked = 8'000'000;
+constexpr std::int64_t kWorkUnsuspected = 500'000;  // For own elements, if no made-up ones failed.
+constexpr std::size_t kMostParameters = 4;
 constexpr int kRoundsToSuspect = 16, kRoundsToConvict = 32, kRoundsWhenAsked = 32;
 
 struct Breach {
@@ -86,8 +88,19 @@ class Case {
     return;
   }
 
+  /// For when the job's own parameters have become known.
+  void forget_made_up() { families_ = {}; }
+  void start_rounds_again() {
+    round_ = 0;
+    never_ends_ = {};
+  }
+
   /// Most trials are like those that failed on made-up elements.
-  void try_own(Metered& interpreter, const Reducer& reducer, const Stretches& stretches) try {
+  void try_rehearsed(Metered& interpreter, const Reducer& reducer, const Stretches& stretches,
+                     Unknowns unknowns) try {
+    if (stretches.empty()) return;
+    Evidence& evidence = unknowns == Unknowns::stay_unknown ? own_ : stand_ins_;
+    has_elements_ = true;
     // Elements that lie close together may hide a fault, until millions of them add it up.
     Trials trials(interpreter, reducer,
                   may_have_precondition() ? Trials::Tolerance::usual : Trials::Tolerance::none);
@@ -95,7 +108,7 @@ class Case {
     std::vector<const Elements*> stretch_of;  // Each element.
     for (const Elements& stretch : stretches)
       stretch_of.insert(stretch_of.end(), stretch.size(), &stretch);
-    for (int trial = 0; trial < 200 + 4 * std::ssize(stretch_of) && !own_.breach; ++trial) {
+    for (int trial = 0; trial < 200 + 4 * std::ssize(stretch_of) && !evidence.breach; ++trial) {
       const std::optional<Breach>& model = families_[trial % kFamilies].breach;
       const bool copies = model && trial % 4 != 3;
       const Law law = copies ? model->law : laws[trials.below(std::ssize(laws))];
@@ -104,8 +117,8 @@ class Case {
       const Elements& stretch = *stretch_of[trials.below(std::ssize(stretch_of))];
       const bool seeks_ties =
           (law == Law::commutativity || law == Law::shuffling) && trials.below(2);
-      own_.add(trials, law,
-               seeks_ties ? ties(trials, stretch, length) : window(trials, stretch, length));
+      evidence.add(trials, law,
+                   seeks_ties ? ties(trials, stretch, length) : window(trials, stretch, length));
     }
   } catch (const Unknown&) {
     return;
@@ -114,6 +127,7 @@ class Case {
   bool is_suspect() const {
     return smallest_breach() || std::ranges::none_of(families_, &Evidence::kept);
   }
+  bool has_own_breach() const { return own_.breach.has_value(); }
 
   enum class Finding { lawful, doubtful, lawless };
   Finding finding(bool has_seen_all) const {
@@ -121,10 +135,12 @@ class Case {
     if (!smallest_breach()) return Finding::lawful;
     constexpr int kFewestTrials = 20;
     const bool is_thorough = own_.tried >= kFewestTrials;
-    if (has_seen_all) return is_thorough || own_.tried == 0 ? Finding::lawful : Finding::doubtful;
+    if (has_seen_all && (is_thorough || !has_elements_)) return Finding::lawful;
     if (may_have_precondition())
       return own_.varied != 0 && is_thorough ? Finding::lawful : Finding::doubtful;
-    return own_.varied != 0 ? Finding::doubtful : Finding::lawless;
+    const bool keeps_stand_ins =
+        !stand_ins_.breach && stand_ins_.tried >= kFewestTrials && exercises_all(stand_ins_);
+    return own_.varied != 0 || keeps_stand_ins ? Finding::doubtful : Finding::lawless;
   }
 
   Diagnostic counter_example() const {
@@ -161,12 +177,17 @@ class Case {
     return smallest;
   }
 
-  /// Whether some family keeps the laws while it exercises all of the result, or is untried.
-  bool may_have_precondition() const {
+  /// Whether every field of the result varied that did in any family.
+  bool exercises_all(const Evidence& evidence) const {
     std::uint64_t all = 0;
     for (const Evidence& family : families_) all |= family.varied;
+    return evidence.varied != 0 && (evidence.varied & all) == all;
+  }
+
+  /// Whether some family keeps the laws while it exercises all of the result, or is untried.
+  bool may_have_precondition() const {
     return std::ranges::any_of(families_, [&](const Evidence& family) {
-      return !family.breach && (family.tried < 2 || (family.varied == all && all != 0));
+      return !family.breach && (family.tried < 2 || exercises_all(family));
     });
   }
 
@@ -174,13 +195,14 @@ class Case {
   std::array<Evidence, kFamilies> families_;
   std::array<bool, kFamilies> never_ends_{};
   std::int64_t most_work_ = 0;  // Of one trial.
-  Evidence own_;
+  Evidence own_, stand_ins_;
+  bool has_elements_ = false;
 };
 
 Verdict judge(const tree::Program& program, const Settings& settings, Inputs inputs) {
   const std::set<tree::ReductionId> all = reductions_to_try(program);
   Metered interpreter(program, settings, Interpreter::Externs::not_loaded);
-  const std::vector<Reducer> reducers = prepare_reducers(program, settings, interpreter);
+  std::vector<Reducer> reducers = prepare_reducers(program, settings, interpreter);
   std::map<tree::ReductionId, Case> cases;
   const auto try_made_up = [&](tree::ReductionId id, std::int64_t work, int rounds) {
     Trials trials(interpreter, reducers[id.value]);
@@ -189,23 +211,39 @@ Verdict judge(const tree::Program& program, const Settings& settings, Inputs inp
     cases[id].try_made_up(interpreter, trials, laws_of(program.reductions[id]), rounds);
   };
 
-  std::set<tree::ReductionId> suspects;
-  for (const tree::ReductionId id : all) {
+  for (const tree::ReductionId id : all)
     try_made_up(id, kWorkToSuspect / std::ssize(all), kRoundsToSuspect);
-    if (cases[id].is_suspect()) suspects.insert(id);
-  }
-  if (suspects.empty()) return {};
 
-  std::map<tree::ReductionId, std::int64_t> work;
-  for (const tree::ReductionId id : suspects) work[id] = kWorkForOwn / std::ssize(suspects);
-  const Rehearsed rehearsed = rehearse(
-      program, settings, inputs, suspects,
-      [&](Metered& stage, tree::ReductionId id, const Reducer& reducer, const Stretches& own) {
-        const std::int64_t given = work[id] / 3;
-        stage.allow(given);
-        cases[id].try_own(stage, reducer, own);
-        work[id] -= given - std::max<std::int64_t>(stage.left(), 0);
-      });
+  std::map<tree::ReductionId, std::set<std::vector<Bytes>>> parameters;  // Some that the job gives.
+  const auto try_rehearsed = [&](const std::set<tree::ReductionId>& wanted, Unknowns unknowns) {
+    std::map<tree::ReductionId, std::int64_t> work;
+    for (const tree::ReductionId id : wanted)
+      work[id] = (cases[id].is_suspect() ? kWorkForOwn : kWorkUnsuspected) / std::ssize(wanted);
+    return rehearse(
+        program, settings, inputs, unknowns, wanted,
+        [&](Metered& stage, tree::ReductionId id, const Reducer& reducer, const Stretches& own) {
+          if (unknowns == Unknowns::stay_unknown && parameters[id].size() < kMostParameters)
+            parameters[id].insert(reducer.parameters);
+          const std::int64_t given = work[id] / 3;
+          stage.allow(given);
+          cases[id].try_rehearsed(stage, reducer, own, unknowns);
+          work[id] -= given - std::max<std::int64_t>(stage.left(), 0);
+        });
+  };
+  const Rehearsed rehearsed = try_rehearsed(all, Unknowns::stay_unknown);
+
+  for (const auto& [id, given] : parameters) {
+    if (given == std::set{reducers[id.value].parameters} || cases[id].has_own_breach()) continue;
+    cases[id].forget_made_up();
+    for (const std::vector<Bytes>& values : given) {
+      reducers[id.value].parameters = values;
+      cases[id].start_rounds_again();
+      try_made_up(id, kWorkToSuspect / std::ssize(all) / std::ssize(given), kRoundsToSuspect);
+    }
+  }
+  std::set<tree::ReductionId> suspects;
+  for (const tree::ReductionId id : all)
+    if (cases[id].is_suspect() || cases[id].has_own_breach()) suspects.insert(id);
 
   Verdict verdict{.files = rehearsed.files, .is_lasting = !rehearsed.lacks_file};
   std::set<Span> refused, doubted;  // A generic reduction has an instance for each type.
@@ -218,6 +256,8 @@ Verdict judge(const tree::Program& program, const Settings& settings, Inputs inp
     if (finding() == Case::Finding::doubtful ||
         (finding() == Case::Finding::lawful && !rehearsed.is_whole))
       try_made_up(id, kWorkToConvict / std::ssize(suspects), kRoundsToConvict);
+    if (finding() == Case::Finding::lawless && !cases[id].has_own_breach())
+      try_rehearsed({id}, Unknowns::have_stand_ins);
     if (finding() == Case::Finding::lawless && refused.insert(steps.span).second)
       verdict.refusal += render(program.sources, cases[id].counter_example());
     if (finding() == Case::Finding::doubtful && doubted.insert(steps.span).second)

@@ -2,17 +2,19 @@
 // inputs always get the same trials.
 //
 // Made-up elements find nearly every fault, but also fault a reduction whose inputs have a
-// precondition. So before a job they only raise a suspicion, and the job's own elements decide:
+// precondition. So before a job they only raise a suspicion, and the job's own elements decide.
+// Those also show faults that need a NaN or a date, which nobody would make up:
 //
 //                                             The job's own elements
 //     Made-up elements keep the laws     break them    keep them    cannot be had
-//     in every family                    (not tried)   runs         runs
+//     in every family                    refused       runs         runs
 //     in some family                     refused       runs         runs, with a warning
-//     in none                            refused       runs (*)     refused
+//     in none                            refused       runs (*)     refused (**)
 //
 // (*) With a warning, unless all of them were seen. Elements count as keeping the laws only if
 // their results vary: a count of sign changes is right for positive numbers, whatever its
 // `combine`.
+// (**) It runs with a warning if stand-ins for them (rehearsal.h) keep the laws.
 //
 // journal/laws-by-default.md has the other designs, and what each misses.
 #pragma once

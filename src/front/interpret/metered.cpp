@@ -6,6 +6,11 @@ Metered::Metered(const tree::Program& program, const Settings& settings, Externs
     : Interpreter(
           program, settings, [](std::string_view) {}, externs) {}
 
+Bytes Metered::mains_value(tree::VariableId id) const {
+  const auto found = frames_.front().variables.find(id);
+  return found == frames_.front().variables.end() ? Bytes() : found->second;
+}
+
 void Metered::spend(std::int64_t work) {
   left_ -= work;
   if (left_ < 0) throw Unknown();

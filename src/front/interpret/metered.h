@@ -30,6 +30,8 @@ class Metered : public Interpreter {
   Bytes evaluate(const tree::Expr& expr) override;
 
   const tree::Program& program() const { return program_; }
+  /// No bytes, unless it is one of main's and is known.
+  Bytes mains_value(tree::VariableId id) const;
 
  private:
   /// A made-up value may be one that the checker had ruled out.

@@ -151,11 +151,13 @@ std::vector<Reducer> prepare_reducers(const tree::Program& program, const Settin
     std::vector<Bytes> parameters;
     for (std::size_t i = 0; i < steps.parameters.size(); ++i) {
       const Expr* given = uses.contains(id) ? &uses[id]->parameters[i] : nullptr;
-      // Made-up floats rise, so that a `low` is less than the `high` after it.
+      // Made-up floats rise, so that a `low` is less than the `high` after it. None is 1, which as
+      // a factor or a power would hide faults.
       const Type& type = program.variables[steps.parameters[i]].type;
       const auto real =
           given && variables.reads_only_mains(*given) ? variables.real_value(*given) : std::nullopt;
-      parameters.push_back(real ? *real : filled_with(type, type.is_float() ? 1 + 2 * i : kMadeUp));
+      parameters.push_back(
+          real ? *real : filled_with(type, type.is_float() ? 0.75 + 2 * double(i) : kMadeUp));
     }
     reducers.push_back({steps, std::move(parameters), steps.span});
   }

@@ -65,7 +65,7 @@ bool can_leave(const Stmt& stmt, bool in_loop = false) {
 
 /// What a statement may declare or change, also in the functions that it calls.
 struct Changes {
-  void add(const Program& program, const Stmt& outer) {
+  Changes& add(const Program& program, const Stmt& outer) {
     for_each_statement(outer, [&](const Stmt& stmt) {
       std::visit(
           [&]<class Node>(const Node& node) {
@@ -80,6 +80,7 @@ struct Changes {
           },
           stmt.node);
     });
+    return *this;
   }
 
   void add(const Program& program, const Call& call) {
@@ -104,14 +105,17 @@ struct Changes {
 /// A variable that is unknown holds no bytes, and an array whose region is unknown is null.
 class Rehearsal : public Metered {
  public:
-  Rehearsal(const Program& program, const Settings& settings, Inputs inputs,
+  Rehearsal(const Program& program, const Settings& settings, Inputs inputs, Unknowns unknowns,
             const std::set<ReductionId>& wanted, const Audience& audience)
       : Metered(program, settings, Externs::not_loaded),
         has_files_(inputs == Inputs::in_files),
+        has_stand_ins_(unknowns == Unknowns::have_stand_ins),
         wanted_(wanted),
         audience_(audience) {}
 
   Rehearsed run_main() && try {
+    // Another value of a tunable may bring other elements.
+    rehearsed_.is_whole = std::ranges::none_of(program_.parameters, &Parameter::is_tunable);
     std::int64_t rest = kWork;
     for (const Stmt& stmt : program_.main) {
       // A statement that takes all that it is given leaves something for the others.
@@ -199,27 +203,38 @@ class Rehearsal : public Metered {
     return source.border_value;
   }
 
+  /// No bytes if it has none. Integers may be sizes or subscripts, which would not fit the rest.
+  Bytes stand_in(const Type& type) {
+    if (!has_stand_ins_ || !std::ranges::all_of(leaves_of(type), &Leaf::is_float)) return {};
+    return sampler_.values(type, Family::mixed, 1, {})[0];
+  }
+
+  SharedContents stand_ins(const Type& type) {
+    if (stand_in(type).empty()) return nullptr;
+    const auto drawn = std::make_shared<std::unordered_map<std::int64_t, Bytes>>();
+    return share([this, &type, drawn](std::int64_t position) {
+      spend(std::int64_t(size_of(type)));
+      return drawn->try_emplace(position, stand_in(type)).first->second;
+    });
+  }
+
   void forget(const Stmt& stmt) {
     frame().indices.clear();
     Changes changes;
     changes.add(program_, stmt);
     for (const VariableId id : changes.variables) {
       const bool is_mains = frames_.front().variables.contains(id);
-      (is_mains ? frames_.front() : frame()).variables[id].clear();
+      (is_mains ? frames_.front() : frame()).variables[id] = stand_in(program_.variables[id].type);
     }
     for (Frame* owner : {&frames_.front(), &frame()})
       for (const auto& [id, held] : owner->arrays)
-        if (held && changes.arrays.contains(id)) static_cast<LazyArray&>(*held).contents = nullptr;
+        if (held && changes.arrays.contains(id))
+          static_cast<LazyArray&>(*held).contents = stand_ins(program_.arrays[id].element);
     for (const ArrayId id : changes.declared) frame().arrays[id] = nullptr;
     has_written_ |= changes.writes;
-    const auto wants = [&](const auto& code) {
-      return any_expr(code, [&](const Expr& expr) { return is_wanted(expr); });
-    };
     const bool is_compound =
         std::holds_alternative<If>(stmt.node) || std::holds_alternative<Loop>(stmt.node);
-    if ((is_compound && wants(stmt)) || (left() < 0 && wants(stmt)) ||
-        std::ranges::any_of(changes.functions,
-                            [&](FunctionId id) { return wants(program_.functions[id].body); }))
+    if (((is_compound || left() < 0) && wants(stmt)) || calls_wanted(changes))
       rehearsed_.is_whole = false;
   }
 
@@ -236,6 +251,8 @@ class Rehearsal : public Metered {
   Flow rehearse(const Assemble&, const Stmt&) { throw Unknown(); }
 
   Flow rehearse(const Loop& loop, const Stmt& stmt) {
+    if (has_stand_ins_ && !wants(stmt) && !calls_wanted(Changes().add(program_, stmt)))
+      throw Unknown();
     const Counted inside(loops_);
     if (!loop.members) return run(loop, stmt.span);
     // Members do not read their totals, so they can run as plain trips.
@@ -421,6 +438,15 @@ class Rehearsal : public Metered {
     return find_expr(expr, [&](const Expr& part) { return is_wanted(part); });
   }
 
+  template <class Code>
+  bool wants(const Code& code) const {
+    return any_expr(code, [&](const Expr& expr) { return is_wanted(expr); });
+  }
+  bool calls_wanted(const Changes& changes) const {
+    return std::ranges::any_of(changes.functions,
+                               [&](FunctionId id) { return wants(program_.functions[id].body); });
+  }
+
   void look_in(const Stmt& stmt) {
     bool has_wanted = false;
     for_each_expression(stmt, [&](const Expr& expr) { has_wanted |= holds_wanted(expr); });
@@ -431,8 +457,10 @@ class Rehearsal : public Metered {
       return;
     }
     if (const auto* parallel = std::get_if<Parallel>(&stmt.node))
-      trying([&] { look_under(parallel->domain, {&parallel->value, 1}); });
-    else if (!std::holds_alternative<Assemble>(stmt.node))
+      trying([&] { look_under(parallel->domain, {&parallel->value, 1}, parallel->subscripts); });
+    else if (const auto* assemble = std::get_if<Assemble>(&stmt.node))
+      trying([&] { look_under(assemble->domain, {&assemble->row, 1}, {}); });
+    else
       for_each_expression(stmt, [&](const Expr& expr) { trying([&] { look_in(expr); }); });
   }
 
@@ -449,6 +477,13 @@ class Rehearsal : public Metered {
   }
 
   /// At a few indices of the domain.
+  void look_under(const Domain& domain, std::span<const Expr> values,
+                  std::span<const Expr> places) {
+    look_in(domain.region);
+    look_under(domain, values);
+    look_under(domain, places);
+  }
+
   void look_under(const Domain& domain, std::span<const Expr> exprs) {
     const auto has_wanted = [&](const Expr& expr) { return holds_wanted(expr); };
     if (std::ranges::none_of(exprs, has_wanted) && std::ranges::none_of(domain.mask, has_wanted))
@@ -481,8 +516,9 @@ class Rehearsal : public Metered {
     if (expr.op == Op::reduce) {
       const Reduce& use = expr.reduce[0];
       if (is_wanted(expr)) trying([&] { sample(expr); });
-      for (const Expr& parameter : use.parameters) look_in(parameter);
-      look_under(use.domain, use.inputs);
+      for (const auto* list : {&use.parameters, &use.key_region, &use.at})
+        for (const Expr& outside : *list) look_in(outside);
+      look_under(use.domain, use.inputs, use.keys);
     } else if (expr.op == Op::select) {
       look_in(expr.operands[0]);
       look_in(expr.operands[holds(expr.operands[0]) ? 1 : 2]);
@@ -517,7 +553,7 @@ class Rehearsal : public Metered {
       for (auto& [key, elements] : std::exchange(by_key, {}))
         stretches.push_back(std::move(elements));
     }
-    if (!stretches.empty()) show(use, reducer, stretches);
+    show(use, reducer, stretches);
   }
 
   void take(const Reduce& use, const Region& region, std::int64_t first, std::int64_t end,
@@ -534,7 +570,8 @@ class Rehearsal : public Metered {
     }
   }
 
-  const bool has_files_;
+  const bool has_files_, has_stand_ins_;
+  Sampler sampler_;
   const std::set<ReductionId>& wanted_;
   const Audience& audience_;
   Rehearsed rehearsed_;
@@ -548,8 +585,9 @@ class Rehearsal : public Metered {
 }  // namespace
 
 Rehearsed rehearse(const Program& program, const Settings& settings, Inputs inputs,
-                   const std::set<ReductionId>& wanted, const Audience& audience) {
-  return Rehearsal(program, settings, inputs, wanted, audience).run_main();
+                   Unknowns unknowns, const std::set<ReductionId>& wanted,
+                   const Audience& audience) {
+  return Rehearsal(program, settings, inputs, unknowns, wanted, audience).run_main();
 }
 
 }  // namespace tessel::interpret

@@ -14,7 +14,8 @@ namespace tessel::interpret {
 /// Elements that one use of a reduction takes. Within a stretch they follow one another.
 using Stretches = std::vector<Elements>;
 
-/// The interpreter holds the values that the program's variables have at that use.
+/// The interpreter holds the values that the program's variables have at that use. There are no
+/// stretches if only the reduction's parameters could be had.
 using Audience = std::function<void(Metered&, tree::ReductionId, const Reducer&, const Stretches&)>;
 
 struct Rehearsed {
@@ -26,7 +27,13 @@ struct Rehearsed {
 /// Whether the program's inputs will come from the files that the settings name.
 enum class Inputs { in_files, elsewhere };
 
+/// With stand-ins, floats that cannot be had are made up, and so is what a loop changes. Elements
+/// are then not the job's own, but have the form that its last statements give them: `exp(1i * x)`
+/// has length 1 whatever x is.
+enum class Unknowns { stay_unknown, have_stand_ins };
+
 Rehearsed rehearse(const tree::Program& program, const Settings& settings, Inputs inputs,
-                   const std::set<tree::ReductionId>& wanted, const Audience& audience);
+                   Unknowns unknowns, const std::set<tree::ReductionId>& wanted,
+                   const Audience& audience);
 
 }  // namespace tessel::interpret

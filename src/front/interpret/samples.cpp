@@ -118,9 +118,9 @@ std::vector<Bytes> Sampler::values(const Type& type, Family family, std::int64_t
   return all;
 }
 
-Bytes filled_with(const Type& type, std::int64_t number) {
+Bytes filled_with(const Type& type, double number) {
   Bytes value(size_of(type));
-  for (const Leaf& leaf : leaves_of(type)) set(leaf, double(number), value);
+  for (const Leaf& leaf : leaves_of(type)) set(leaf, number, value);
   return value;
 }
 

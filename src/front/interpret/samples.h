@@ -38,7 +38,7 @@ class Sampler {
 };
 
 /// A value in which every number is `number`, and every range 0..number.
-Bytes filled_with(const Type& type, std::int64_t number);
+Bytes filled_with(const Type& type, double number);
 
 /// A bool, an integer, a float, a range or a string inside a value.
 struct Leaf {

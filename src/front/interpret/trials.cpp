@@ -63,18 +63,30 @@ std::string shorten(std::string text) {
   return text.size() > kLongest ? text.substr(0, kLongest) + " ..." : text;
 }
 
-/// The numbers that a step looks out for, such as NaN or -999.
-std::vector<double> marks_in(const tree::Block& step) {
+/// The numbers that `accumulate` looks out for, such as NaN or -999, and some beyond its
+/// thresholds.
+std::vector<double> marks_in(const Metered& interpreter, const Reducer& reducer) {
   using tree::Builtin, tree::Op;
+  const auto value_of = [&](const tree::Expr& operand) {
+    if (operand.op != Op::variable) return operand.op == Op::literal ? operand.value : Bytes();
+    const std::vector<tree::VariableId>& parameters = reducer.steps.parameters;
+    const auto found = std::ranges::find(parameters, tree::VariableId(operand.id));
+    return found != parameters.end() ? reducer.parameters[found - parameters.begin()]
+                                     : interpreter.mains_value(tree::VariableId(operand.id));
+  };
   std::vector<double> marks;
-  any_expr(step, [&](const tree::Expr& expr) {
+  any_expr(reducer.steps.accumulate, [&](const tree::Expr& expr) {
     if (expr.builtin == Builtin::is_nan || expr.builtin == Builtin::is_finite) marks.push_back(NAN);
     if (expr.builtin == Builtin::is_inf) marks.push_back(INFINITY);
-    if (expr.op == Op::equal || expr.op == Op::not_equal || expr.op == Op::less ||
-        expr.op == Op::less_equal)
-      for (const tree::Expr& operand : expr.operands)
-        if (operand.op == Op::literal)
-          marks.push_back(Leaf{operand.type.kind}.number_in(operand.value));
+    const bool is_threshold = expr.op == Op::less || expr.op == Op::less_equal;
+    if (!is_threshold && expr.op != Op::equal && expr.op != Op::not_equal) return false;
+    for (const tree::Expr& operand : expr.operands) {
+      const Bytes value = value_of(operand);
+      if (value.empty()) continue;
+      const double mark = Leaf{operand.type.kind}.number_in(value);
+      marks.push_back(mark);
+      if (is_threshold && mark != 0) marks.insert(marks.end(), {mark / 2, mark * 2});
+    }
     return false;
   });
   return marks;
@@ -99,7 +111,7 @@ Trials::Trials(Metered& interpreter, const Reducer& reducer, Tolerance tolerance
       reducer_(reducer),
       steps_(reducer.steps),
       leaves_(leaves_of(steps_.result)),
-      marks_(marks_in(steps_.accumulate)),
+      marks_(marks_in(interpreter, reducer)),
       state_bytes_(size_of(type_of(steps_.state))),
       is_tolerant_(tolerance == Tolerance::usual),
       tolerance_(tolerance_for(has_singles(type_of(steps_.state)) || has_singles(steps_.result),

@@ -248,6 +248,84 @@ TEST(LawsBeforeJob, APreconditionThatNoMadeUpElementMeets) {
   EXPECT_THAT(fate(kTurn + "\nprint turn[i in 0..999](exp(1i * i) * 1.001)"), kRefusedOnOwn);
 }
 
+TEST(LawsBeforeJob, StandInsHaveTheFormThatTheProgramGivesThem) {
+  const std::string solved = kTurn + kUnknownInput + R"(
+    var x = a
+    iterate k in 0..1_000_000 { x -= sum(x) / 9 }
+  )";
+  EXPECT_EQ(fate(solved + "print turn(exp(1i * x))"), "warns");
+  EXPECT_EQ(fate(solved + "let z = (x + 1i) / abs(x + 1i)\nprint turn(z)"), "warns");
+  EXPECT_THAT(fate(solved + "print turn(x + 1i)"), kRefusedOnMadeUp);
+}
+
+TEST(LawsBeforeJob, OwnElementsAreTriedAlthoughNoMadeUpOnesFail) {
+  const std::string peak = R"(
+    reduction peak(x: f64) {
+      state { n: int; top: f64 }
+      accumulate { if n == 0 or x > top { top = x }; n += 1 }
+      combine(right) { if right.n > 0 and (n == 0 or right.top > top) { top = right.top }; n += right.n }
+      finalize { return top }
+    }
+    print peak[i in 0..100_000])";
+  EXPECT_EQ(fate(peak + "(sin(i))"), "runs");
+  EXPECT_THAT(fate(peak + "(sqrt(sin(i)))"), kRefusedOnOwn);
+}
+
+TEST(LawsBeforeJob, MadeUpElementsPassThresholds) {
+  const auto with = [](const std::string& head, const std::string& limit) {
+    return "param clip = 8e6\nreduction clipped" + head + R"((x: f64) commutative {
+      state { n, over: int }
+      accumulate { n += 1; if abs(x) > )" +
+           limit + R"( { over += 1 } }
+      combine(right) { n += right.n }
+    })" + kUnknownInput;
+  };
+  EXPECT_THAT(fate(with("", "8e6") + "print clipped(a)"), kRefusedOnMadeUp);
+  EXPECT_THAT(fate(with("", "clip") + "print clipped(a)"), kRefusedOnMadeUp);
+  EXPECT_THAT(fate(with("(top: f64)", "top") + "print clipped(1e9)(a)"), kRefusedOnMadeUp);
+}
+
+TEST(LawsBeforeJob, TheJobsOwnParametersAreUsedWhereItsElementsAreUnknown) {
+  const std::string start = R"(
+    reduction from(start: f64)(x: f64) commutative {
+      state { total: f64 }
+      identity { total = start }
+      accumulate { total += x }
+      combine(right) { total += right.total }
+    })" + kUnknownInput + R"(
+    fn total<R>(v: [R] f64, start: f64) -> f64 { var w = v; w *= 2; return from(start)(w) }
+  )";
+  EXPECT_EQ(fate(start + "print total(a, 0)"), "runs");
+  EXPECT_THAT(fate(start + "print total(a, 1)"), kRefusedOnMadeUp);
+  EXPECT_THAT(fate(start + "print from(0.0)(a), from(1.0)(a)"), kRefusedOnMadeUp);
+}
+
+TEST(LawsBeforeJob, NoUseIsOverlooked) {
+  const std::string start = running_mean("mean = (mean + right.mean) / 2") + R"(
+    var v: [0..100] int
+    var h: [0..20_000] int
+    [i in 0..100] v = i * i
+  )";
+  for (const char* use :
+       {"[0..20_000] h = sum[i in 0..5 per int(average(v))](1)",
+        "[i in 0..5] h[i + int(average(v))] = 1", "[i in 0..int(average(v))] h[i] = 1",
+        "print sum[i in 0..int(average(v))](1)",
+        "tunable shows = false\niterate k in 0..3 { if shows { print average(v) } }"})
+    EXPECT_THAT(fate(start + use), HasSubstr("error[law-")) << use;
+}
+
+TEST(LawsBeforeJob, ElementsThatCouldNotBeTriedExcuseNothing) {
+  EXPECT_THAT(fate(kUnknownInput + R"(
+    let scale = max(a)
+    reduction scaled(x: f64) commutative {
+      state { total: f64 }
+      accumulate { total += x / scale }
+      combine(right) { total -= right.total }
+    }
+    print scaled[i in 0..99](i))"),
+              kRefusedOnMadeUp);
+}
+
 TEST(LawsBeforeJob, AnAssertionStatesAPrecondition) {
   std::string text = kSlowest + kUnknownInput + "print slowest(a)";
   EXPECT_EQ(fate(text), "warns");
