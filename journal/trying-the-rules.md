@@ -35,7 +35,7 @@ Two refusals are needless but safe, and stay: `norm([x[i], z[i]])` at one field,
 ## The laws again
 
 A second model read the check's code for ways to break it, and wrote 23 faulty and 14 lawful programs for those. It also started the 61 programs with a reduction that the repository and the outside sets hold; none is refused or warned of.
-That took 8 minutes by the clock, the fixes included, and not the half hour that was asked for. **Twelve faulty reductions ran without a word, and three lawful ones were refused.**
+**Twelve faulty reductions ran without a word, and three lawful ones were refused.**
 
 | Found | Cause | Cure |
 |---|---|---|
@@ -44,7 +44,13 @@ That took 8 minutes by the clock, the fixes included, and not the half hour that
 | The very `average` that began all this ran, in a key, a subscript or a region, or under a tunable (4) | "All elements were seen, and there were none" was the default, and the rehearsal did not look there | It looks everywhere, never claims that of a program with a tunable, and does not count elements that it could not try |
 | Unit phasors and direction cosines from a solver's result were refused (2) | No family has that precondition, and the elements cannot be had | A last rehearsal makes up only what it cannot compute, so `exp(1i * x)` keeps its length. Such a reduction runs, with a warning |
 
-One miss remains: elements that keep a precondition in the first trips, and break it in the third, which the rehearsal passes over. The main job's check takes as long as before.
+Then some 60 lawful reductions from the repository each took 11 hard inputs: dates, 1e-160, 1e150, constants, signed zeros, heavy tails, NaN and infinity. That showed a mistake in the first cure. Three running sums were refused because
+an infinite element gave `inf` in one grouping and NaN in another, which is now excused. The count of crossings is refused on data with zeros, rightly.
+
+Last, 195 mutants of their `combine`s ran on an input and on a solver's result. Of the 390 runs, 342 were refused and 17 warned of. In 28 `tessel check --laws` finds no fault either; two end in a subscript's error when they run, and one is right for its input.
+
+All this took 17 minutes by the clock, fixes included, which is less than the half hour that was asked for. Two cases remain. Elements that keep a precondition in the first trips and break it in the third are missed, since the rehearsal passes over that trip.
+And a resident job has no stand-ins, so there the phasors are still refused until an `assert` states their length.
 
 ## The earlier rounds' reproducers
 

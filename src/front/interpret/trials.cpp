@@ -305,6 +305,10 @@ std::vector<Leaf> Trials::differences(const Bytes& one, const Bytes& other) {
     if (std::equal(&one[leaf.offset], &one[leaf.offset] + leaf.bytes, &other[leaf.offset]))
       continue;
     const double a = leaf.number_in(one), b = leaf.number_in(other), gap = distance(a, b);
+    // Whether arithmetic keeps an infinity or makes it NaN depends on the grouping.
+    if ((has_infinity_ || has_overflowed_) && std::isnan(a) != std::isnan(b) && !std::isfinite(a) &&
+        !std::isfinite(b))
+      continue;
     if (!leaf.is_float() || std::isinf(gap) ||
         gap > std::max(std::min(floor_, kNoise * scales_[leaf.field]),
                        tolerance_ * std::max(std::abs(a), std::abs(b))))
@@ -354,14 +358,13 @@ void Trials::find_scales() try {
   return;
 }
 
-/// Results closer than this are equal, even if one is zero, unless they are always that small.
-double Trials::noise_floor(const Elements& elements) const {
+double Trials::largest_in(const Elements& elements) const {
   double largest = 0;
   for (std::size_t i = 0; i < value_count(); ++i)
     for (const Leaf& leaf : leaves_of(type_of(steps_.inputs[i])))
       for (const Element& element : elements)
         largest = std::fmax(largest, std::abs(leaf.number_in(element[i])));
-  return kNoise * std::min(1.0, largest * largest);
+  return largest;
 }
 
 Trials::Outcome Trials::attempt(Law law, const Elements& elements, Bytes& earlier) {
@@ -369,7 +372,10 @@ Trials::Outcome Trials::attempt(Law law, const Elements& elements, Bytes& earlie
   interpreter_.spend(10 * std::ssize(elements));
   if (is_tolerant_ && scales_.empty()) find_scales();
   const Claim claimed = claim(law, elements);
-  floor_ = is_tolerant_ ? noise_floor(elements) : 0;
+  const double largest = largest_in(elements);
+  // Results closer than this are equal, even if one is zero, unless they are always that small.
+  floor_ = is_tolerant_ ? kNoise * std::min(1.0, largest * largest) : 0;
+  has_infinity_ = std::isinf(largest);
   rounds_at_random_ = has_overflowed_ = false;
   std::feclearexcept(FE_ALL_EXCEPT);
   Bytes one, other;

@@ -76,7 +76,7 @@ class Trials {
   std::vector<Leaf> differences(const Bytes& one, const Bytes& other);
   bool is_rounding(const Claim& claim, const Bytes& one, const Bytes& other);
   void find_scales();
-  double noise_floor(const Elements& elements) const;
+  double largest_in(const Elements& elements) const;
 
   Diagnostic describe(Law law, const Claim& claim) const;
   std::string show(const Elements& elements) const;
@@ -94,7 +94,7 @@ class Trials {
   double floor_ = 0;                        // Of the trial at hand.
   std::map<std::uint32_t, double> scales_;  // Of each field of the result, for ordinary elements.
   Sampler sampler_;
-  bool rounds_at_random_ = false, has_overflowed_ = false;
+  bool rounds_at_random_ = false, has_overflowed_ = false, has_infinity_ = false;
   std::size_t empty_trials_ = 0;
 };
 

@@ -271,6 +271,17 @@ TEST(LawsBeforeJob, OwnElementsAreTriedAlthoughNoMadeUpOnesFail) {
   EXPECT_THAT(fate(peak + "(sqrt(sin(i)))"), kRefusedOnOwn);
 }
 
+TEST(LawsBeforeJob, AnInfiniteElementMaySpoilAMeanEitherWay) {
+  EXPECT_EQ(fate(R"(
+    reduction centre(x: f64) commutative {
+      state { n, mean: f64 }
+      accumulate { n += 1; mean += (x - mean) / n }
+      combine(right) { if right.n > 0 { n += right.n; mean += (right.mean - mean) * right.n / n } }
+    }
+    print centre[i in 0..999](1 / (i % 9)))"),
+            "runs");
+}
+
 TEST(LawsBeforeJob, MadeUpElementsPassThresholds) {
   const auto with = [](const std::string& head, const std::string& limit) {
     return "param clip = 8e6\nreduction clipped" + head + R"((x: f64) commutative {
