@@ -25,6 +25,20 @@ A list used to carry the count of writes at which it was made, for the job and f
 **What the rule cannot see.** A link that leads nowhere yet, or to a folder without a match, is not followed for a wildcard. The first run may then write behind it. The next finds the match, and is refused.
 Another program's results are inputs like any others.
 
+## Telling Tessel's folders from the user's
+A second trial found that wildcards dropped the user's own folders in two ways, with status 0. Both were guesses from what a folder held.
+
+| The guess | What it dropped | Now |
+|---|---|---|
+| A job's directory is Tessel's | `run2/model.npy`, after `--job run2 --output run2` | Only a job's own names are passed over, and its directory if it holds nothing else |
+| A folder with only staged files was made for them | The user's empty folder, once a write was staged in it | Whoever makes a folder for a stage leaves a hidden mark in it, which publishing removes |
+
+Staging in the nearest folder that exists would need no mark. But two workers could then choose different stages for one file, while an earlier write was being published.
+A mark inside the stage would have kept the stage from ever being empty.
+
+The trial also noted that a program that numbers its results with `exists` writes over yesterday's under another `--output`, since `exists` looks in `--input`. Refusing that would break every rerun of a program that
+reads an optional `mask.npy` and writes one. So it stays, and the refusal that sends users to `--output` now says where `exists` looks.
+
 ## Reproducers that the rule breaks
 
 | Case | Its replacement |

@@ -97,6 +97,7 @@ Of the project's own tests, `test_steered_histories.py` went whole. Those that e
 
 - After a failure, one machine takes a mended input although a printed line followed it. Many refuse, since only a job with tunables knows which lines to take back.
 - A job that is killed before any save gives its directory to an edited program on one machine. On many, nothing says that it has not saved.
-- A folder that was made for an unpublished write is an ordinary empty folder once its `unpublished-*` is removed, and `exists` then finds it.
+- Both are refusals on many machines where one machine goes on, and change no value. Ending them would add a case to the code that these rules were meant to shrink, so they stay.
+- A failed job's change follows its last save, so that it can mend what blew up. That place depends on when the job saved, as a running job's change depends on when it was asked for.
 - If the first version of a file is cleared away with its stage in the moment between the log's entry and the rename, it is only named as gone.
 - `LocalOutputs` and `Publishing` are still two. One lasting stage for a job on one machine, named as on many, would let the keeper's class serve both, and spare restart points their second names. Most of the 20 uses of `keeps_points()` would go with that.

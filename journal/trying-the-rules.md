@@ -61,8 +61,8 @@ All 445 were run after the rules had landed, and 436 are right. Nine of those ne
 | Three | [`glob` lists only inputs](glob-lists-only-inputs.md#reproducers-that-the-rule-breaks) |
 | Three | [A job only moves forward](only-forward.md#reproducers-that-the-rule-breaks) |
 | `state_field_hides_the_elements_index` | [Its control breaks a law](laws-by-default.md#an-older-reproducer-that-the-check-breaks) |
-| `spinning_worker_is_never_replaced` | It allows 15 s after its sleeping control is replaced, which now takes 8 s in place of 120. With a longer wait the spinner is replaced after 136 s, as before |
-| `restored_histories_splice_the_log` | It could not set up in two runs, nor in one with 0.3.0: the restored job paused for a majority. So it gave no verdict |
+| `spinning_worker_is_never_replaced` | It allows 15 s after its sleeping control is replaced, which now takes 8 s in place of 120. With a longer wait the spinner is replaced after 136 s, as before. Its replacement is the unit test `Blockage.CountsAProcessThatOnlySpins` |
+| `restored_histories_splice_the_log` | It takes any pause for a majority as a failure to set up, on 0.3.0 too. But that pause is the refusal: without that line, its control passes and the spliced job ends with 75 and no spliced line. Its replacement is `test_a_directory_does_not_go_on_from_the_checkpoint_of_another_history` |
 
 Jobs that 0.2.0 and 0.3.0 had stored opened whole, and the 48 programs of 0.3.0's manual held.
 

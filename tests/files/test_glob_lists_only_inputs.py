@@ -3,6 +3,7 @@
 import fnmatch
 import os
 import random
+import shutil
 import signal
 
 import numpy as np
@@ -141,3 +142,28 @@ def test_a_write_is_refused_just_if_it_would_change_the_list(tessel, data, seed)
     for path in '"{}"', 'late("{}")':
         text = f'{LATE}print size(glob("{"/".join(wild)}"))\nwrite 1 to {path.format("/".join(steps))}'
         assert (REFUSAL in run(tessel, text, "--interpret", status=int(is_sought)).stderr) == is_sought
+
+
+@pytest.mark.parametrize("machines", [[], ["--simulate-machines", 2, "--allow-memory-scratch"]], ids=["one", "two"])
+def test_results_in_a_jobs_directory_are_found_and_its_records_are_not(tessel, machines):
+    program = tessel.write("tunable limit = 60\nvar u = 0\niterate k in 0..limit { u += 1 }\nprint u\noutput u")
+    for job, output in ("run1", "run1"), ("run2", "run2/out"), ("run3", "elsewhere"):
+        for limit in 60, 70:
+            tessel("run", program, *machines, "--job", job, "--output", output, "--set", f"limit={limit}")
+    looks = 'for pattern in ["run*", "run*/*", "run*/*/*"] { for name in glob(pattern) { print name } }'
+    assert tessel("run", tessel.write(looks)).stdout.split() == ["run1", "run2", "run1/u.npy", "run2/out", "run2/out/u.npy"]
+
+
+def test_only_a_folder_that_was_made_for_unpublished_writes_is_not_found(tessel, tmp_path):
+    (tmp_path / "day1").mkdir()
+    (tmp_path / "day2").mkdir()
+    writes = 'for day in ["day1", "day2/deep", "day3/deep"] { write 1 to "{day}/mean.npy" }\n'
+    tessel("run", tessel.write(writes + "assert false"), "--job", "job", status=1)
+    looks = 'print size(glob("day*")), size(glob("day*/*")), exists("day2"), exists("day3")'
+    assert tessel("run", tessel.write(looks)).stdout == "2 0 true false\n"
+    for shown in list(tmp_path.rglob("unpublished-*")):
+        shutil.rmtree(shown)
+    assert tessel("run", tessel.write(looks)).stdout == "2 0 true false\n"
+    tessel("run", tessel.write(writes), "--job", "job")
+    assert tessel("run", tessel.write(looks)).stdout == "3 3 true true\n"
+    assert not list(tmp_path.glob("day*/**/.*"))

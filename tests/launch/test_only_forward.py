@@ -44,6 +44,14 @@ def finish_after_a_save(held, machines, program=WRITING):
 
 
 @on_one_and_on_two
+@pytest.mark.parametrize("option", ["--profile", "--pieces"])
+def test_a_change_is_a_change_whatever_else_the_command_asks_for(tessel, machines, option):
+    tessel.write(PASSES)
+    assert run(tessel, machines, "passes=80").stdout == "80\n"
+    assert run(tessel, [*machines, option], "passes=90", "weight=10").stdout == "180\n"
+
+
+@on_one_and_on_two
 def test_a_change_follows_the_last_iteration_and_keeps_its_place(tessel, machines):
     tessel.write(PASSES)
     assert run(tessel, machines).stdout == "30\n"

@@ -42,7 +42,7 @@ def files_of(lines):
 
 
 def files_in(out):
-    files = {path.name: np.load(path)[0] for path in out.iterdir() if path.suffix == ".npy"}
+    files = {path.name: np.load(path)[0] for path in out.iterdir() if path.name != "all.h5" and not path.match("unpublished-*")}
     with h5py.File(out / "all.h5") as file:
         return files | {f"all.h5:{name}": values[0] for name, values in file.items()}
 

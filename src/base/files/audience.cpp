@@ -186,12 +186,16 @@ FileDescriptor open_output(const std::string& path, int flags, mode_t mode) {
   return open_as(path, way, flags, mode);
 }
 
-FileDescriptor make_output_folder(const std::string& folder) {
+FileDescriptor make_output_folder(const std::string& folder, const char* mark) {
   while (true) {
     const Way way = way_to_output(folder);
     if (way.rest.empty() || way.error != ENOENT) return open_as(folder, way, O_PATH | O_DIRECTORY);
-    if (mkdirat(way.folder.get(), way.rest.begin()->c_str(), ACCESSPERMS) < 0 && errno != EEXIST)
-      return {};
+    const fs::path name = *way.rest.begin();
+    if (mkdirat(way.folder.get(), name.c_str(), ACCESSPERMS) < 0) {
+      if (errno != EEXIST) return {};
+    } else if (mark != nullptr) {
+      mknodat(way.folder.get(), (name / mark).c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
+    }
   }
 }
 

@@ -36,7 +36,8 @@ FileDescriptor open_fresh_input(const std::string& path, int flags);
 FileDescriptor open_output(const std::string& path, int flags, mode_t mode = 0);
 /// Opens, with O_PATH, the folder in which an output lies, and first makes it as `mkdir -p` does.
 /// It fails as they do.
-FileDescriptor make_output_folder(const std::string& folder);
+/// Each folder that it has to make gets an empty file called `mark`.
+FileDescriptor make_output_folder(const std::string& folder, const char* mark = nullptr);
 /// Only tests the links, for whoever is about to make other files beside the output.
 void expect_no_bait(const std::string& output);
 

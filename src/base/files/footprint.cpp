@@ -26,7 +26,8 @@ void add_with_parents(std::set<std::string>& paths, fs::path path) {
   throw UserError(fmt::format(
       "cannot write {} where glob(\"{}\") looks, since the next run would take it for an input. "
       "Give an --output that the pattern does not reach, or narrow the pattern. To gather the "
-      "program's own files, loop over the names that it gave them",
+      "program's own files, loop over the names that it gave them. To number them, count with "
+      "`exists`, whose paths start from --input",
       path, pattern));
 }
 

@@ -12,6 +12,7 @@
 #include "base/file.h"
 #include "base/files/file_server.h"
 #include "base/files/mounts.h"
+#include "base/files/own_names.h"
 #include "base/hash.h"
 
 namespace tessel::files {
@@ -56,38 +57,6 @@ void expect_absence(int error, const fs::path& path) {
         fmt::format("cannot look for files at {}: permission was denied", path.string()));
   errno = error;
   if (!is_absence(error)) throw_errno("cannot look for files at " + path.string());
-}
-
-bool holds_only_tessels_own(const fs::path& folder);
-
-/// Tessel's own files and folders lie among the user's. Only a step that spells out the mark of
-/// such a name finds them.
-bool is_tessels_own(const fs::directory_entry& entry, const std::string& step) {
-  static const std::string kKey = fmt::format("{0}{0}{0}{0}{0}{0}{0}{0}", "[0-9a-f]");
-  static const std::pair<const char*, std::string> kMarked[] = {
-      {"tessel-job", "tessel-job-" + kKey},
-      {"unpublished", "unpublished-" + kKey},
-      {"replaced", "*.replaced-" + kKey + "*"},
-      {"pieces", "*.[hH]*5.pieces"}};
-  const std::string name = entry.path().filename();
-  for (const auto& [mark, pattern] : kMarked)
-    if (matches(pattern, name)) return step.find(mark) == std::string::npos;
-  for (const char* hidden : {".tessel-*", ".*.turn", ".*partial-*"})
-    if (matches(hidden, name)) return true;
-  std::error_code ignored;
-  if (!entry.is_directory(ignored)) return false;
-  // The first is a job's directory.
-  return fs::exists(entry.path() / "job.facts", ignored) || holds_only_tessels_own(entry.path());
-}
-
-/// Such a folder was made for writes that are not published yet. No pattern finds it.
-bool holds_only_tessels_own(const fs::path& folder) {
-  std::error_code error;
-  const fs::directory_iterator end;
-  fs::directory_iterator inner(folder, error);
-  if (inner == end) return false;
-  while (inner != end && is_tessels_own(*inner, "")) inner.increment(error);
-  return inner == end && !error;
 }
 
 Names entries_matching(const fs::path& folder, const std::string& step) {
@@ -141,7 +110,7 @@ Names find_matches(const std::string& directory, const std::string& pattern) {
     }
     if (name.find('\n') != std::string::npos)
       throw UserError(fmt::format("{} has a line break in its name. Rename it", path.string()));
-    return S_ISDIR(status.st_mode) ? holds_only_tessels_own(path) : steps.wants_folders;
+    return S_ISDIR(status.st_mode) ? is_unpublished_folder(path) : steps.wants_folders;
   });
   // It may have gone during the search.
   if (await_mount(base / steps.root)) return find_matches(directory, pattern);

@@ -14,6 +14,7 @@
 #include "base/files/file_server.h"
 #include "base/files/fingerprint.h"
 #include "base/files/hdf5_turn.h"
+#include "base/files/own_names.h"
 #include "base/files/paths.h"
 #include "base/files/replacing.h"
 #include "base/files/temporary.h"
@@ -135,7 +136,7 @@ std::string name_while_aside(const std::string& aside, std::uint64_t stamp) {
 
 Stage Stage::make(const job::StagedFile& file) {
   std::string target = fs::absolute(target_of(file.path));
-  FileDescriptor directory = make_output_folder(directory_of(target));
+  FileDescriptor directory = make_output_folder(directory_of(target), kUnpublishedFolder);
   if (!directory) cannot_write(file.path, errno);
   if (mkdirat(directory.get(), file.stage.c_str(), S_IRWXU) < 0 && errno != EEXIST)
     cannot_write(file.path, errno);

@@ -1,4 +1,5 @@
 #include "base/files/user_files.h"
+#include "base/files/own_names.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -212,6 +213,7 @@ void UserFiles::rename(const Candidate& candidate) {
 void UserFiles::settle(const Candidate& candidate) try {
   const std::string target = stage_ ? stage_->target() : target_of(candidate.file.path);
   if (stage_ || status_if_present(directory_of(target))) {
+    note_published_in(directory_of(target));
     sync_names_in(directory_of(target));
     if (!candidate.aside.empty()) settle_aside(candidate, target);
     if (!stage_) Turn::remove_abandoned(target);

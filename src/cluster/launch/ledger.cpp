@@ -10,6 +10,7 @@
 #include <thread>
 #include "base/address.h"
 #include "base/files/file_server.h"
+#include "base/files/own_names.h"
 #include "base/hash.h"
 #include "base/stored_format.h"
 #include "base/version.h"
@@ -33,18 +34,6 @@ namespace fs = std::filesystem;
 constexpr off_t kViewerByte = 0, kDoorByte = 1, kKeeperByte = 2;
 
 constexpr char kSources[] = "program.sources";
-
-// What a job writes in its directory. An empty `lock` is never written to.
-constexpr const char* kJobsFiles[] = {"program.tsl",    "log",
-                                      "log.length",     "events.jsonl",
-                                      "state.json",     "summary.json",
-                                      "inputs",         "keys",
-                                      "addresses",      "nodes",
-                                      "client.port",    "output.port",
-                                      "printed",        "pulse",
-                                      "places",         "published",
-                                      "inputs.workers", "places.workers",
-                                      "restart.point",  "outputs.earlier"};
 
 /// By its path, since opening a folder for a job already changes who may write to it.
 bool is_present(const fs::path& path) {
@@ -135,11 +124,11 @@ Ledger Ledger::make(const fs::path& directory) {
   // `rm DIR/*` leaves a job's folders, and a job that still ran may have added to them. But a log
   // or a program cannot be made again.
   const bool was_a_jobs = is_present(directory / "keys" / net::kCertificateFile);
-  const auto taken = std::ranges::find_if(kJobsFiles, [&](std::string_view name) {
+  const auto taken = std::ranges::find_if(files::kJobsFiles, [&](std::string_view name) {
     return (!was_a_jobs || name == kLog || name == "program.tsl") && is_present(directory / name);
   });
   // A job writes job.json first, so this looks for it last.
-  if (taken != std::end(kJobsFiles) && !is_in(directory)) {
+  if (taken != std::end(files::kJobsFiles) && !is_in(directory)) {
     throw UserError(fmt::format(
         "{} has no job.json, so it is not a job's directory, and a job would overwrite the `{}` in "
         "it. Choose another --job directory, such as {}",

@@ -100,7 +100,10 @@ bool is_for_earlier_job(Request& request, const Json& earlier) {
   }
   if (saves) node::require_no_original(*ledger.folder(), earlier.value("job", ""));
   node::note_places(*ledger.folder(), places_in(earlier), places_after_move(same, earlier));
-  if (!is_for_life && (asks_for_more(same, earlier) || !has_same_inputs(same))) return false;
+  // With other first values for its tunables, a new job would give other results than this one.
+  const bool must_repeat =
+      same.job.parameters == request.job.parameters && asks_for_more(same, earlier);
+  if (!is_for_life && (must_repeat || !has_same_inputs(same))) return false;
   request = std::move(same);
   return true;
 }
