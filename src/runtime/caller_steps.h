@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "base/files/members.h"
+#include "base/files/formats/members.h"
 #include "base/job/caller.h"
 #include "runtime/instances.h"
 

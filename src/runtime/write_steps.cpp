@@ -8,9 +8,9 @@
 #include "base/file.h"
 #include "base/files/audience.h"
 #include "base/files/fingerprint.h"
-#include "base/files/hdf5.h"
+#include "base/files/hdf5/hdf5.h"
 #include "base/files/paths.h"
-#include "base/files/temporary.h"
+#include "base/files/publishing/temporary.h"
 #include "comm/collectives/setup.h"
 #include "data/dense/pieces.h"
 #include "data/dense/streamed_output.h"
@@ -96,7 +96,7 @@ bool may_iterate_again(const Worker& worker) {
   return false;
 }
 
-/// HDF5 cannot be made to refuse a boolean from a missing piece (files/hdf5_pieces.h).
+/// HDF5 cannot be made to refuse a boolean from a missing piece (files/hdf5/pieces.h).
 bool has_boolean(const Type& type) {
   return type == Type::boolean() || std::ranges::any_of(type.fields, has_boolean);
 }

@@ -9,8 +9,8 @@
 #include <array>
 
 #include "base/errors.h"
-#include "base/files/matlab.h"
-#include "base/files/miniseed.h"
+#include "base/files/formats/matlab.h"
+#include "base/files/formats/miniseed.h"
 
 // NOLINTNEXTLINE(readability-identifier-naming)
 extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {

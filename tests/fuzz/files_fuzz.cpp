@@ -8,8 +8,8 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/files/formats/zip_archive.h"
 #include "base/files/reader.h"
-#include "base/files/zip_archive.h"
 
 namespace tessel::files {
 namespace {

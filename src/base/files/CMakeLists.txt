@@ -3,7 +3,7 @@ find_library(SEGYIO_LIBRARY segyio REQUIRED)
 tessel_component(files tessel_types tessel_job PkgConfig::zip ${SEGYIO_LIBRARY})
 target_compile_options(tessel_files PRIVATE -fopenmp-simd)
 
-# These libraries are loaded on first use (hdf5_library.h, decoder.h), so only their headers and their names are needed here.
+# These libraries are loaded on first use (hdf5/library.h, decoder.h), so only their headers and their names are needed here.
 function(tessel_loads name)
   find_library(${name}_LIBRARY ${ARGN} REQUIRED)
   execute_process(COMMAND ${CMAKE_OBJDUMP} -p ${${name}_LIBRARY} OUTPUT_VARIABLE headers)

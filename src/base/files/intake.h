@@ -38,7 +38,8 @@ struct Intake {
   /// As declared, except that a tuple which was filled from records has their names.
   Type element;
   bool is_by_place = false;  // It was such a tuple.
-  /// The `names_of` the records of .npy or HDF5, read or not. A table's are left to table_update.h.
+  /// The `names_of` the records of .npy or HDF5, read or not. A table's are left to
+  /// tables/update.h.
   std::vector<std::string> fields;
 
   bool operator==(const Intake&) const = default;

@@ -5,7 +5,7 @@
 #include <cstring>
 #include <sstream>
 
-#include "base/files/lines.h"
+#include "base/files/formats/lines.h"
 #include "base/files/reader.h"
 #include "base/hash.h"
 #include "base/text.h"

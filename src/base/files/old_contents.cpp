@@ -10,9 +10,9 @@
 #include "base/errors.h"
 #include "base/files/audience.h"
 #include "base/files/file_server.h"
+#include "base/files/formats/segy_writer.h"
+#include "base/files/formats/zip_archive.h"
 #include "base/files/lender.h"
-#include "base/files/segy_writer.h"
-#include "base/files/zip_archive.h"
 
 namespace tessel::files {
 namespace {

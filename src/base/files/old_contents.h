@@ -1,4 +1,4 @@
-// A write keeps all else that its file held, or is refused. HDF5 files are merged (hdf5_placing.h),
+// A write keeps all else that its file held, or is refused. HDF5 files are merged (hdf5/placing.h),
 // and SEG-Y keeps its headers (segy_writer.h). Any other file is replaced whole, so these throw a
 // UserError if that would lose something. `old` is the file that is there, if any, perhaps on loan.
 #pragma once
@@ -9,7 +9,7 @@
 #include "base/files/intake.h"
 #include "base/files/location.h"
 #include "base/files/shapes.h"
-#include "base/files/table_update.h"
+#include "base/files/tables/update.h"
 
 namespace tessel::files {
 

@@ -4,10 +4,10 @@
 
 #include "base/errors.h"
 #include "base/files/entry_batch.h"
-#include "base/files/lines.h"
-#include "base/files/matrix_market.h"
-#include "base/files/npy.h"
-#include "base/files/zip_archive.h"
+#include "base/files/formats/lines.h"
+#include "base/files/formats/matrix_market.h"
+#include "base/files/formats/npy.h"
+#include "base/files/formats/zip_archive.h"
 
 namespace tessel::files {
 

@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 
 #include "base/files/fingerprint.h"
-#include "base/files/hdf5.h"
+#include "base/files/hdf5/hdf5.h"
 #include "base/files/paths.h"
-#include "base/files/replacing.h"
-#include "base/files/user_files.h"
+#include "base/files/publishing/replacing.h"
+#include "base/files/publishing/user_files.h"
 
 namespace tessel::files {
 

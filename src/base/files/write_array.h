@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "base/files/stage.h"
+#include "base/files/publishing/stage.h"
 #include "base/files/write_table.h"
 #include "base/files/writer.h"
 #include "base/job/job.h"

@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "base/files/file_server.h"
-#include "base/files/hdf5.h"
+#include "base/files/hdf5/hdf5.h"
 #include "base/files/lender.h"
 
 namespace tessel::files {

@@ -8,16 +8,16 @@
 
 #include "base/errors.h"
 #include "base/files/file_server.h"
-#include "base/files/hdf5.h"
-#include "base/files/npy.h"
+#include "base/files/formats/npy.h"
+#include "base/files/formats/raw.h"
+#include "base/files/formats/segy_writer.h"
+#include "base/files/hdf5/hdf5.h"
 #include "base/files/old_contents.h"
-#include "base/files/raw.h"
+#include "base/files/publishing/temporary.h"
 #include "base/files/reader.h"
-#include "base/files/segy_writer.h"
 #include "base/files/signatures.h"
 #include "base/files/sparse_draft.h"
-#include "base/files/table_writer.h"
-#include "base/files/temporary.h"
+#include "base/files/tables/writer.h"
 #include "base/hash.h"
 
 namespace tessel::files {

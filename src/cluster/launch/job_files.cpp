@@ -8,7 +8,7 @@
 #include "base/encoding.h"
 #include "base/files/fingerprint.h"
 #include "base/files/footprint.h"
-#include "base/files/hdf5.h"
+#include "base/files/hdf5/hdf5.h"
 #include "base/files/listing.h"
 #include "base/files/paths.h"
 #include "base/files/write_table.h"

@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "base/files/replacing.h"
+#include "base/files/publishing/replacing.h"
 #include "cluster/launch/publishing.h"
 
 namespace tessel::launch {

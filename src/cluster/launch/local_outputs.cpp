@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "base/files/temporary.h"
+#include "base/files/publishing/temporary.h"
 #include "cluster/launch/unpublished.h"
 
 namespace tessel::launch {

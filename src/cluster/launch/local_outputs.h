@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "base/files/heir.h"
-#include "base/files/user_files.h"
+#include "base/files/publishing/heir.h"
+#include "base/files/publishing/user_files.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/publishing.h"
 #include "cluster/node/output_places.h"
@@ -11,9 +11,9 @@
 
 namespace tessel::launch {
 
-/// The publisher (files/publisher.h) of a run on one machine. If the run keeps restart points,
-/// a write waits for the next of those, or for the finish. Otherwise rank 0 waits while each write
-/// is published, and meets any error itself.
+/// The publisher (files/publishing/publisher.h) of a run on one machine. If the run keeps restart
+/// points, a write waits for the next of those, or for the finish. Otherwise rank 0 waits while
+/// each write is published, and meets any error itself.
 class LocalOutputs {
  public:
   /// A resident job's caller may look at a file after any call, so no merge is put off for that.

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "base/files/stage.h"
+#include "base/files/publishing/stage.h"
 #include "base/kept_build.h"
 #include "base/overloaded.h"
 #include "base/process.h"

@@ -6,9 +6,9 @@
 #include <cstring>
 
 #include "base/encoding.h"
-#include "base/files/counts.h"
 #include "base/files/fingerprint.h"
 #include "base/files/paths.h"
+#include "base/files/publishing/counts.h"
 #include "base/hash.h"
 #include "base/sealed.h"
 #include "cluster/launch/appended_file.h"

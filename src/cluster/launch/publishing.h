@@ -1,8 +1,8 @@
-// A job's publisher (files/publisher.h), and what that keeps in the job's directory:
+// A job's publisher (files/publishing/publisher.h), and what that keeps in the job's directory:
 //
 //   published          its log. An entry is its length, its hash and its bytes; a torn one is none
 //   published.before   if a finished job goes on, the sealed list of its writes that still stood
-//   published.name     on one machine, the name of its counts (files/counts.h)
+//   published.name     on one machine, the name of its counts (files/publishing/counts.h)
 //
 // Inputs are replaced only after the job's end is recorded, so no recovery finds one replaced. If
 // the keeper dies before it has published all, the next command does the rest.
@@ -10,8 +10,8 @@
 
 #include <mutex>
 
+#include "base/files/publishing/user_files.h"
 #include "base/files/relocation.h"
-#include "base/files/user_files.h"
 #include "cluster/launch/ledger.h"
 #include "cluster/net/background.h"
 

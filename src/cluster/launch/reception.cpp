@@ -5,8 +5,8 @@
 
 #include "base/encoding.h"
 #include "base/files/audience.h"
-#include "base/files/stage.h"
-#include "base/files/temporary.h"
+#include "base/files/publishing/stage.h"
+#include "base/files/publishing/temporary.h"
 #include "base/sockets.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/submitter/sample.h"

@@ -1,7 +1,7 @@
 // Where the machines of a job find the submitter.
 #pragma once
 
-#include "base/files/signs.h"
+#include "base/files/publishing/signs.h"
 #include "cluster/launch/request.h"
 #include "cluster/node/submitter/receiver.h"
 

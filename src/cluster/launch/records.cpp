@@ -5,7 +5,7 @@
 
 #include "base/files/fingerprint.h"
 #include "base/files/paths.h"
-#include "base/files/replacing.h"
+#include "base/files/publishing/replacing.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/job_files.h"
 #include "cluster/launch/kept_writes.h"

@@ -7,8 +7,8 @@
 
 #include "base/files/audience.h"
 #include "base/files/paths.h"
-#include "base/files/replacing.h"
-#include "base/files/stage.h"
+#include "base/files/publishing/replacing.h"
+#include "base/files/publishing/stage.h"
 
 namespace tessel::launch {
 

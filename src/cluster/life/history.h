@@ -4,7 +4,7 @@
 // pretended ones that may fail between any two. See journal/only-forward.md.
 #pragma once
 
-#include "base/files/publisher.h"
+#include "base/files/publishing/publisher.h"
 #include "cluster/life/changes.h"
 #include "cluster/life/frontier.h"
 #include "cluster/life/limit.h"

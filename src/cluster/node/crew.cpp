@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/encoding.h"
-#include "base/files/stage.h"
-#include "base/files/temporary.h"
+#include "base/files/publishing/stage.h"
+#include "base/files/publishing/temporary.h"
 #include "base/overloaded.h"
 #include "cluster/node/output_places.h"
 #include "cluster/protocol/timing.h"

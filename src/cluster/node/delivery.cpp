@@ -6,9 +6,9 @@
 #include "base/errors.h"
 #include "base/files/audience.h"
 #include "base/files/paths.h"
-#include "base/files/replacing.h"
-#include "base/files/stage.h"
-#include "base/files/temporary.h"
+#include "base/files/publishing/replacing.h"
+#include "base/files/publishing/stage.h"
+#include "base/files/publishing/temporary.h"
 #include "cluster/node/submitter/streams.h"
 
 namespace tessel::node {

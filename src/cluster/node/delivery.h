@@ -6,13 +6,13 @@
 // later than a file that only one of the job's machines has.
 //
 // Each later submitter is asked again, since it may be on another machine. A job goes on without
-// its submitter, so if that does not answer, its sign counts instead (files/signs.h).
+// its submitter, so if that does not answer, its sign counts instead (files/publishing/signs.h).
 #pragma once
 
 #include <map>
 #include <optional>
 
-#include "base/files/signs.h"
+#include "base/files/publishing/signs.h"
 #include "base/job/job.h"
 #include "base/job/outlet.h"
 #include "cluster/node/job_directory.h"

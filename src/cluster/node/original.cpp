@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <algorithm>
 
-#include "base/files/replacing.h"
+#include "base/files/publishing/replacing.h"
 #include "base/kept_build.h"
 #include "cluster/net/keys.h"
 

@@ -9,10 +9,10 @@
 #include <filesystem>
 
 #include "base/files/audience.h"
-#include "base/files/hdf5.h"
-#include "base/files/hdf5_turn.h"
-#include "base/files/old_pieces.h"
+#include "base/files/hdf5/hdf5.h"
+#include "base/files/hdf5/turn.h"
 #include "base/files/paths.h"
+#include "base/files/publishing/old_pieces.h"
 #include "base/hash.h"
 #include "base/own_folder.h"
 #include "comm/collectives/setup.h"

@@ -24,7 +24,7 @@ struct PieceOptions {
 ///
 ///   model.h5
 ///   model.h5.pieces/DATASET/TILE-HASH.h5
-///   model.h5.pieces/DATASET/index-HASH.h5   for copies of the dataset (files/hdf5_pieces.h)
+///   model.h5.pieces/DATASET/index-HASH.h5   for copies of the dataset (files/hdf5/pieces.h)
 ///
 /// The HDF5 library holds every piece open, and a reader fails if it cannot open one. So there
 /// are at most 256: with more tiles, consecutive ones share a piece, each below the last. They are
@@ -33,7 +33,7 @@ struct PieceOptions {
 ///
 /// A piece is named by its contents. So the new ones never replace those that the old output names,
 /// which stays whole until the new one takes its place; and no gathering can mix two runs' pieces.
-/// The publisher removes the old ones (files/old_pieces.h).
+/// The publisher removes the old ones (files/publishing/old_pieces.h).
 void write_in_pieces(collectives::Team& team, const files::Location& location,
                      const files::Declared& declared, const Array& array,
                      const PieceOptions& pieces, files::DraftOptions options);

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 
 #include "base/encoding.h"
-#include "base/files/temporary.h"
+#include "base/files/publishing/temporary.h"
 #include "base/job/outlet.h"
 #include "comm/collectives/setup.h"
 #include "data/dense/array_files.h"

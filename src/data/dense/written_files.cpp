@@ -8,13 +8,13 @@
 #include "base/encoding.h"
 #include "base/errors.h"
 #include "base/files/fingerprint.h"
-#include "base/files/hdf5.h"
-#include "base/files/hdf5_turn.h"
+#include "base/files/hdf5/hdf5.h"
+#include "base/files/hdf5/turn.h"
 #include "base/files/lender.h"
 #include "base/files/old_contents.h"
 #include "base/files/paths.h"
-#include "base/files/replacing.h"
-#include "base/files/stage.h"
+#include "base/files/publishing/replacing.h"
+#include "base/files/publishing/stage.h"
 #include "base/job/outlet.h"
 
 namespace tessel::dense {

@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "base/files/publishing/temporary.h"
 #include "base/files/relocation.h"
-#include "base/files/temporary.h"
 #include "base/files/write_table.h"
 #include "base/files/writer.h"
 #include "base/job/host.h"
@@ -20,9 +20,9 @@ namespace tessel::dense {
 
 /// The list of a job's writes. Only rank 0's is in use, and nothing here is collective.
 ///
-/// Each write makes a file in the job's stage (files/stage.h) and is reported to the host. No
-/// worker touches the destination. A checkpoint holds the list, and reading back goes by that
-/// alone, so a recovery finds each file as it was.
+/// Each write makes a file in the job's stage (files/publishing/stage.h) and is reported to the
+/// host. No worker touches the destination. A checkpoint holds the list, and reading back goes by
+/// that alone, so a recovery finds each file as it was.
 ///
 /// Where this machine does not share the submitter's stage, a file is made in a private folder,
 /// delivered, and removed.

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "base/files/footprint.h"
-#include "base/files/temporary.h"
+#include "base/files/publishing/temporary.h"
 #include "base/files/write_table.h"
 #include "runtime/members/contribution.h"
 

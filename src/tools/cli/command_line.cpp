@@ -8,7 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
-#include "base/files/heir.h"
+#include "base/files/publishing/heir.h"
 #include "base/process.h"
 #include "base/version.h"
 #include "cluster/node/node.h"

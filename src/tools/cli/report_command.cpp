@@ -4,7 +4,7 @@
 
 #include <cstdlib>
 
-#include "base/files/temporary.h"
+#include "base/files/publishing/temporary.h"
 #include "cluster/launch/ledger.h"
 #include "tools/cli/program.h"
 #include "tools/report/page.h"

@@ -7,7 +7,7 @@
 #include <csignal>
 #include <thread>
 
-#include "base/files/members.h"
+#include "base/files/formats/members.h"
 #include "base/files/reader.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/run.h"

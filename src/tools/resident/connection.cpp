@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "base/files/members.h"
+#include "base/files/formats/members.h"
 #include "base/files/reader.h"
 
 namespace tessel::resident {

@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "base/errors.h"
-#include "base/files/npy.h"
+#include "base/files/formats/npy.h"
 #include "base/job/caller.h"
 #include "front/tree/walk.h"
 

@@ -2,8 +2,8 @@
 
 #include <fstream>
 
-#include "base/files/hdf5_turn.h"
-#include "base/files/temporary.h"
+#include "base/files/hdf5/turn.h"
+#include "base/files/publishing/temporary.h"
 
 namespace tessel::files {
 namespace {

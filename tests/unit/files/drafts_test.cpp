@@ -7,8 +7,8 @@
 #include <csignal>
 
 #include "base/errors.h"
+#include "base/files/publishing/temporary.h"
 #include "base/files/reader.h"
-#include "base/files/temporary.h"
 #include "base/files/writer.h"
 #include "temporary_directory.h"
 

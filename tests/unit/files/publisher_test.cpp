@@ -1,5 +1,5 @@
 // The publisher on a pretended disk, which fails, is killed or loses power between any two steps.
-#include "base/files/publisher.h"
+#include "base/files/publishing/publisher.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "base/files/fingerprint.h"
-#include "base/files/replacing.h"
+#include "base/files/publishing/replacing.h"
 #include "base/job/kinship.h"
 #include "base/sealed.h"
 #include "cluster/checkpoint/gathering.h"

@@ -6,7 +6,7 @@
 
 #include "base/encoding.h"
 
-#include "base/files/signs.h"
+#include "base/files/publishing/signs.h"
 
 namespace tessel::node {
 namespace {

@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "base/encoding.h"
-#include "base/files/hdf5.h"
+#include "base/files/hdf5/hdf5.h"
 #include "cluster/node/submitter/in_shares.h"
 
 namespace tessel::node {

@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "base/files/temporary.h"
+#include "base/files/publishing/temporary.h"
 #include "cluster/node/submitter/line.h"
 
 namespace tessel::node {

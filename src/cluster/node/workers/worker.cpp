@@ -4,7 +4,7 @@
 
 #include "base/encoding.h"
 #include "base/files/fingerprint.h"
-#include "base/files/temporary.h"
+#include "base/files/publishing/temporary.h"
 #include "cluster/node/workers/worker_host.h"
 #include "data/dense/array_files.h"
 #include "runtime/run.h"
