@@ -80,4 +80,15 @@ void note_published_in(fs::path folder) {
   while (unlink((folder / kUnpublishedFolder).c_str()) == 0) folder /= "..";
 }
 
+void remove_if_unused(const fs::path& folder) {
+  const auto is_mark = [](const auto& entry) {
+    return entry.path().filename() == kUnpublishedFolder;
+  };
+  if (!has(folder, kUnpublishedFolder) || !holds_only(folder, is_mark)) return;
+  std::error_code error;
+  const fs::path real = fs::canonical(folder, error);
+  if (!error && unlink((real / kUnpublishedFolder).c_str()) == 0 && rmdir(real.c_str()) == 0)
+    remove_if_unused(real.parent_path());
+}
+
 }  // namespace tessel::files

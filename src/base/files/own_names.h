@@ -30,5 +30,7 @@ bool is_unpublished_folder(const std::filesystem::path& folder);
 
 /// For a folder that has got a published file, and those above it.
 void note_published_in(std::filesystem::path folder);
+/// Removes a folder that was made for writes that came to nothing, and such folders above it.
+void remove_if_unused(const std::filesystem::path& folder);
 
 }  // namespace tessel::files

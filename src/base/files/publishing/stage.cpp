@@ -206,9 +206,11 @@ std::optional<std::string> reveal_stage(const fs::path& path) {
 void remove_stages(const std::string& directory, const std::string& job) {
   const std::vector<fs::path> stages = own_folders_in(directory, prefix_of(job));
   for (const fs::path& path : stages) remove_stage(path);
-  if (stages.empty()) return;
-  remove_cleared_asides(directory);
-  sync_removals(directory);
+  if (!stages.empty()) {
+    remove_cleared_asides(directory);
+    sync_removals(directory);
+  }
+  remove_if_unused(directory);
 }
 
 void remove_staged_drafts(const std::string& directory, const std::string& job,
