@@ -52,6 +52,28 @@ Last, 195 mutants of their `combine`s ran on an input and on a solver's result. 
 All this took 17 minutes by the clock, fixes included, which is less than the half hour that was asked for. Two cases remain. Elements that keep a precondition in the first trips and break it in the third are missed, since the rehearsal passes over that trip.
 And a resident job has no stand-ins, so there the phasors are still refused until an `assert` states their length.
 
+## `glob` lists only inputs: a second trial
+
+A model that had not written the rule read its code and tried it for about 12 minutes, spread over 20 by the clock. That is less than the half hour that was asked for.
+
+| Tried | Result |
+|---|---|
+| 31 layouts of patterns, links, folders and members, each run twice: interpreted, compiled, with `--job`, and on two machines | Finds 2, 4 and 5 |
+| `examples/shots.tsl` into four kinds of result folder, and a program that gathers them | Find 1 |
+| A program that numbers its results, after obeying the refusal | Find 3 |
+| A noise correlation of 120 days that lists them, skips missing stations and numbers its results: 8 jobs with 5 kills each, and 2 that were stopped while files arrived | The bytes and log of an undisturbed run. A job that was killed before its first restart point starts afresh, and so sees a day that came meanwhile |
+| Three resident jobs that look and write in turn | All right |
+
+Each find had status 0:
+
+1. After `--job run2 --output run2`, `glob("run*/model.npy")` left that run out, since a wildcard passed over a job's directory and all below it.
+2. A user's empty folder vanished from `glob` and `exists` while it held a staged write, so `--job` changed a result. After a failed job had left `unpublished-*` there, it vanished for good.
+3. The refusal says to give another `--output`. A program that numbers its results by `glob` or `exists` then found none, and overwrote the day before's.
+4. A program wrote three parts under `--output` and gathered them by `glob`. With one stale part in `--input`, it summed one part. Only an empty list was refused.
+5. A matched HDF5 file had an external link to the output, and three runs gave 2, 4 and 8.
+
+An output also replaces a file that arrived after `exists` had missed it, as any output would.
+
 ## The earlier rounds' reproducers
 
 All 445 were run after the rules had landed, and 436 are right. Nine of those needed a second run, because the first had linked the NFS guest's folder where it must be copied. None of the rest shows a wrong value that the manual does not announce.
