@@ -9,7 +9,8 @@ namespace tessel::protocol {
 void Clients::attach(const Peer& client, const Attach& attach) {
   silences_[client] = 0;
   messenger_.send(client, Attached{attach.serial});
-  std::deque<Event>& told = told_[client];
+  auto& [life, told] = told_[client];
+  if (std::exchange(life, attach.reception.life) != attach.reception.life) told.clear();
   std::ranges::copy(std::exchange(untold_, {}), std::back_inserter(told));
   for (const Event& event : told) {
     const Witness& known = attach.memory.witnessed;
@@ -51,7 +52,7 @@ void Clients::tell(Event event) {
     if (events.size() > kMostKept) events.pop_front();
   };
   if (empty()) keep(untold_);
-  for (const auto& [client, silence] : silences_) keep(told_[client]);
+  for (const auto& [client, silence] : silences_) keep(told_[client].events);
 }
 
 void Clients::tell_saved(const Witness& saved) {

@@ -61,8 +61,12 @@ class Clients {
 
   Messenger& messenger_;
   std::uint64_t last_serial_;
-  /// The last few for each. A client that was silent or attaching may have missed them.
-  std::map<Peer, std::deque<Event>> told_;
+  /// A client that was silent or attaching may have missed its last few events.
+  struct Told {
+    std::string life;  // As in `Recipient`. A client's successor may have the same address.
+    std::deque<Event> events;
+  };
+  std::map<Peer, Told> told_;
   std::map<Peer, int> silences_;
   std::deque<Event> untold_;
   std::deque<std::string> lines_;
