@@ -203,3 +203,11 @@ def test_no_restart_point_goes_to_a_build_that_would_remove_it(held, number, is_
     as_of_another_build(held.job, format=number)
     result = held.submit(*ONE_MACHINE, "--set=step=2").wait(0 if is_handed_over else 75)
     assert (result.stdout == "handed over\n") == is_handed_over and (held.job / "restart.point/point").exists()
+
+
+@on_one_and_on_two
+def test_each_end_names_the_files_of_all_earlier_ends(tessel, machines):
+    tessel.write(PASSES + '\nwrite u to "end{passes}.npy"')
+    for passes in 30, 31, 32:
+        said = run(tessel, machines, f"passes={passes}").stderr
+    assert "end30.npy" in said and "end31.npy" in said and "end32.npy" not in said

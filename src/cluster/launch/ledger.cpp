@@ -341,7 +341,7 @@ void Ledger::clear() const {
   clear_log();
   for (const char* name :
        {"summary.json", "outputs.earlier", "inputs.doubted", "inputs.last", "inputs.lengthened",
-        kEvents, "outputs.kept", "published.before", Frontier::kName})
+        kEvents, "outputs.kept", "results.earlier", "published.before", Frontier::kName})
     folder_->remove(name);
 }
 

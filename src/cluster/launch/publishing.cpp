@@ -25,7 +25,16 @@ namespace {
 using namespace std::chrono_literals;
 using Merging = files::Publisher::Merging;
 
-constexpr char kStanding[] = "published.before", kOwnName[] = "published.name";
+constexpr char kStanding[] = "published.before", kOwnName[] = "published.name",
+               kEarlierResults[] = "results.earlier";
+
+std::vector<job::Output> writes_in(const OwnFolder& folder, const char* name) {
+  using Writes = std::vector<job::Output>;
+  Writes writes = decode_sealed<Writes>(folder.read(name).value_or("")).value_or(Writes());
+  const files::Relocation moved = node::relocation_in(folder);
+  for (job::Output& write : writes) write.file.path = moved(write.file.path);
+  return writes;
+}
 
 struct Frame {
   std::uint64_t bytes = 0, hash = 0;
@@ -144,12 +153,20 @@ void PublishedLog::start_with(const std::vector<job::Output>& standing) {
   if (!standing.empty()) folder_->replace(kStanding, encode_sealed(standing));
 }
 
-std::vector<job::Output> PublishedLog::standing() {
-  using Writes = std::vector<job::Output>;
-  Writes writes = decode_sealed<Writes>(folder_->read(kStanding).value_or("")).value_or(Writes());
-  const files::Relocation moved = node::relocation_in(*folder_);
-  for (job::Output& write : writes) write.file.path = moved(write.file.path);
-  return writes;
+void PublishedLog::add_earlier_results(const std::vector<job::Output>& results) {
+  std::vector<job::Output> all = earlier_results();
+  std::set<std::tuple<std::string, std::string, std::uint64_t>> known;
+  all.insert(all.end(), results.begin(), results.end());
+  std::erase_if(all, [&](const job::Output& write) {
+    return !known.emplace(write.file.path, write.dataset, write.hash).second;
+  });
+  folder_->replace(kEarlierResults, encode_sealed(all));
+}
+
+std::vector<job::Output> PublishedLog::standing() { return writes_in(*folder_, kStanding); }
+
+std::vector<job::Output> PublishedLog::earlier_results() {
+  return writes_in(*folder_, kEarlierResults);
 }
 
 std::vector<std::string> PublishedLog::read() {

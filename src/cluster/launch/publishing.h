@@ -25,7 +25,10 @@ class PublishedLog final : public files::PublishingLog {
   /// For a log that is empty. No earlier write will then replace one of these.
   void start_with(const std::vector<job::Output>& standing);
 
+  void add_earlier_results(const std::vector<job::Output>& results);
+
   std::vector<job::Output> standing() override;
+  std::vector<job::Output> earlier_results() override;
   std::vector<std::string> read() override;
   void append(const std::string& entry) override;
   void keep_first(std::size_t count) override;

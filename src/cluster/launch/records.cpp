@@ -129,6 +129,7 @@ void Records::forget_outputs() const {
 
 void Records::reopen(const std::vector<job::Output>& standing) {
   remember_outputs(ledger_, summary_);
+  PublishedLog(ledger_.folder()).add_earlier_results(job::last_writes(summary_.contents));
   forget_outputs();
   if (request_.keeps_points())
     RestartPoints::recall_last(*ledger_.folder());

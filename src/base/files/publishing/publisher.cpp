@@ -546,10 +546,12 @@ std::vector<std::string> Publisher::strays(const std::vector<job::Output>& write
   std::set<std::pair<std::string, std::string>> known;
   for (const job::Output& write : writes) known.emplace(write.file.path, write.dataset);
   std::vector<std::string> names;
-  for (job::Output write : published_writes()) {
+  std::vector<job::Output> candidates = log_.earlier_results();
+  std::ranges::move(published_writes(), std::back_inserter(candidates));
+  for (job::Output& write : candidates) {
     if (write.hash == 0 || known.contains({write.file.path, write.dataset})) continue;
     write.is_in_pieces = !write.dataset.empty() && !destinations_.holds(write);  // Perhaps.
-    if (destinations_.holds(write))
+    if (destinations_.holds(write) && known.emplace(write.file.path, write.dataset).second)
       names.push_back(to_string(Location{write.file.path, write.dataset}));
   }
   return names;

@@ -119,6 +119,8 @@ class PublishingLog {
   virtual ~PublishingLog() = default;
   /// The writes that were in place before the first entry.
   virtual std::vector<job::Output> standing() { return {}; }
+  /// The results of each earlier end of a job that has gone on.
+  virtual std::vector<job::Output> earlier_results() { return {}; }
   virtual std::vector<std::string> read() { return {}; }
   /// Both are synced when they return.
   virtual void append(const std::string& /*entry*/) {}

@@ -40,7 +40,6 @@ void FakeProject::finish(files::Publisher& publisher) {
   book.publish([&](const std::string& /*list*/) {
     publisher.finish(directory.summary.contents);
     directory.word_of_departed = publisher.word_of_departed(directory.summary.contents);
-    all_words += directory.word_of_departed + "\n";
     if (!directory.word_of_departed.empty()) say(directory.word_of_departed);
   });
   if (!setting.is_on_one_machine) return forget_outputs();
@@ -106,6 +105,8 @@ void FakeProject::require_inputs(Course course) {
 }
 
 void FakeProject::reopen(const std::vector<job::Output>& standing) {
+  std::ranges::copy(directory.summary.contents, std::back_inserter(directory.earlier_results));
+  setting.between("remembers its results");
   forget_outputs();
   setting.between("forgets what it has published");
   directory.standing = standing;

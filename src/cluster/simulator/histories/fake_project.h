@@ -33,7 +33,7 @@ struct FakeDirectory {
   std::size_t synced_lines = 0;
   job::Place frontier, synced_frontier;
   std::vector<std::string> published;
-  std::vector<job::Output> standing;
+  std::vector<job::Output> standing, earlier_results;
   std::string name_of_counts;
   job::Summary summary;
   std::size_t lines_at_end = 0;
@@ -103,6 +103,7 @@ class FakeProject final : public life::Records,
   void reopen(const std::vector<job::Output>& standing) override;
 
   std::vector<job::Output> standing() override { return directory.standing; }
+  std::vector<job::Output> earlier_results() override { return directory.earlier_results; }
   std::vector<std::string> read() override { return directory.published; }
   void append(const std::string& entry) override;
   void keep_first(std::size_t count) override;
@@ -124,7 +125,6 @@ class FakeProject final : public life::Records,
   const life::Book book{shelf};
   FakeDirectory directory;
   FakeOutputs outputs;
-  std::string all_words;               // Of departed outputs, at any finish.
   std::vector<FakeCheckpoint> stores;  // With the archive's. The latest is last.
 
  private:

@@ -67,7 +67,7 @@ void Historian::succeed(const job::Changes& changes) {
       if (is_expected || version.number == 0 || disowned_.contains(version.value)) continue;
       if (!excused_.contains(version.value))
         throw BrokenRule("an output of another history stays, in " + path);
-      if (project_.all_words.find(to_string(files::Location{path, dataset})) == std::string::npos)
+      if (!is_named(to_string(files::Location{path, dataset})))
         throw BrokenRule("an output of another history is not named, in " + path);
     }
   }

@@ -29,7 +29,7 @@ class Historian {
   void forget_file(const std::string& path);
   /// The job need not know of the outputs that are there now.
   void disown_outputs() { disowned_.merge(values_of_outputs()); }
-  /// One that followed the last iteration may stay, if a later end names it.
+  /// One that followed the last iteration may stay, if each later end names it.
   void excuse(std::uint64_t value) { excused_.insert(value); }
 
   /// What goes back with the job's directory, if that is restored.
