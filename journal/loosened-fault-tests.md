@@ -21,3 +21,12 @@ To try the old checks, 16 seeds of `cleaned` weather and 16 of `preempted` ran o
 | 11 | Seed 50899649 passes without its fix | Replaced | A seed names a schedule only for one simulator. `AWokenCoordinatorListsNoMachines` scripts the case, and [was found to fail without the fix](checking-the-promises.md). It was seen to fail so again at d32bb35f |
 
 An independent reading of all that the fault tests have lost since 074b70fd found rows 4, 5 and 9 incomplete, and two excuses of the simulated histories too wide. The table shows them as they were then mended. A second reader upheld the arguments for 4 and 9. It noted that a restore which leaves the hidden count alone, as `cp backup/* out` does, passes for a removal, and that the histories' new excuse `is_in_doubt` is a little wider than it need be.
+
+## Three more, after 0.3.0
+[A later reader](checking-the-promises-after-0.3.0.md#are-the-changed-tests-as-strict) found these looser than what they had replaced.
+
+| What had been loosened | Outcome | Why |
+|---|---|---|
+| `AHiccupIsIgnored` waited 40 s between hiccups, and not 5 | Replaced by two | The old check is wrong since [the accounts](sick-machines.md): it spared a machine that wastes 19% of the job's time, and one that wastes 17% must now be replaced. One test has the old workload, and demands silence until a swap's price is lost, and then exactly one swap. The other has the thickest hiccups that the 5% allowance covers, one in 30 s, and 60 of them on each seat |
+| A simulated disk counted as slow once its chance stalls came to 3 s in its whole life, and its machine could then be named for anything | Narrowed | The stalls must now outrun the allowance, and excuse only a naming for the disk. The figures are the referee's own, and no longer the product's constant. Counting only a stall's excess over the usual time failed seed 618. Demanding the right resource of every naming failed one seed in 20,000 (15025), where a machine with a slow network was named for a disk that had stalled too; the old check never asked that |
+| A stray file might have been named at any earlier end | Put back, and the product mended | The last end must name it. 18 of 20,000 histories then failed, as did three raises of a limit on real machines: each end knew only the results of the one before. A job now keeps them all, in `results.earlier` |

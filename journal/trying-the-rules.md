@@ -74,6 +74,16 @@ Each find had status 0:
 
 An output also replaces a file that arrived after `exists` had missed it, as any output would.
 
+## A job only moves forward, again
+A second model read the code and tried it for about 15 minutes by the clock, with campaigns running beside other work. 21bc8cf0 was tried too.
+
+| Tried | Found |
+|---|---|
+| 136 lives of seven programs (the main job, multigrid, a Metropolis chain, LSQR, L-BFGS over `each`, members that write, nested loops), on one machine and on two. Limits were raised in steps, under kills of everything, of a worker or of the submitter, stops, and changes of `-n` | Nothing: each log and file was that of a fresh run, and no file vanished |
+| 38 stories, each on one machine and on two: outputs, logs and inputs removed, edited or restored; projects moved and copied; bad and respelled values; options added; two commands at once | A change that comes with `--profile`, `--pieces` or `--no-fusion` replaced a job that had not saved, and gave 1100 on one machine against 200 on two. A failed job's change follows its last save, so it gave 1000 against 550. A third end did not name the first end's stray file |
+| A restart point removed after a change | Nothing: the replay made the change at its place |
+| A keeper killed after a recovery, with machines that join by themselves | The next keeper has the same address, so it was told the old failure again, as a new one with no resumption. Events are now kept for a client's life, and not for its address |
+
 ## The earlier rounds' reproducers
 
 All 445 were run after the rules had landed, and 436 are right. Nine of those needed a second run, because the first had linked the NFS guest's folder where it must be copied. None of the rest shows a wrong value that the manual does not announce.

@@ -55,12 +55,13 @@ void Archive::damage(const CheckpointId& checkpoint) {
 FakeDisk::FakeDisk(Clock& clock, Process& process, Drive& drive, Archive& archive, Referee& referee)
     : clock_(clock), process_(process), drive_(drive), archive_(archive), referee_(referee) {}
 
-/// A disk that has stalled for as long as a swap takes has been slow, even if only by chance.
+/// A disk whose stalls come so thick that they cost a swap has been slow, even if only by chance.
 Time FakeDisk::draw_duration(Time usual) {
   const Time drawn = clock_.about(usual);
-  if (drawn > usual) drive_.stalled += drawn;
-  if (drive_.stalled >= std::chrono::duration<double>(protocol::kLeastPriceS))
-    referee_.slowed(process_.host());
+  constexpr int kAllowance = 20;  // The manual lets a machine waste so small a part of the time.
+  const Time repaid = (clock_.now() - std::exchange(drive_.last_used, clock_.now())) / kAllowance;
+  drive_.stalled = std::max(drive_.stalled - repaid, Time()) + (drawn > usual ? drawn : Time());
+  if (drive_.stalled >= std::chrono::seconds(3)) referee_.disk_stalled(process_.host());
   return drawn + (drive_.slowdown - 1) * usual;
 }
 

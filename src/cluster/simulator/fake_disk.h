@@ -58,7 +58,7 @@ struct Drive {
   bool old = false;  // It was rolled back, and has been given no record since.
   Time latency{};
   int slowdown = 1;
-  Time stalled{};  // In all, by chance.
+  Time stalled{}, last_used{};  // The former by chance, and not yet made up for.
 };
 
 /// A node's use of its host's drive. A write that is under way when the node dies may be lost or

@@ -221,7 +221,10 @@ void Referee::told(const protocol::Event& event, const protocol::Memory& synced)
     require(least_processes_ <= event.processes && event.processes <= processes_,
             "the job resumed with {} processes", event.processes);
   } else if (event.kind == Kind::straggler) {
-    require(slowed_.contains(event.machine), "{} was named, and it was never slow", event.machine);
+    const bool is_for_stalls =
+        event.resource == protocol::Resource::disk && stalled_.contains(event.machine);
+    require(slowed_.contains(event.machine) || is_for_stalls, "{} was named, and it was never slow",
+            event.machine);
   } else if (event.kind == Kind::failed) {
     require(event.iteration <= told_saved_ + kMostLost,
             "a client saw a failure at iteration {} with only {} saved", event.iteration,

@@ -64,6 +64,8 @@ class Referee {
   void sent_away(std::optional<Epoch> last, const protocol::Outcome& note) const;
 
   void slowed(int host) { slowed_.insert("node" + std::to_string(host)); }
+  /// By chance, and for so long that it may be named for its disk, though for nothing else.
+  void disk_stalled(int host) { stalled_.insert("node" + std::to_string(host)); }
 
   // What the user sees.
   void told(const protocol::Event& event, const protocol::Memory& synced);
@@ -120,7 +122,7 @@ class Referee {
   std::map<Epoch, EpochFacts> epochs_;
   std::map<CheckpointId, std::vector<std::set<int>>> holders_;  // By tile.
   std::map<CheckpointId, std::set<checkpoint::StoreId>> recorders_;
-  std::set<std::string> slowed_;
+  std::set<std::string> slowed_, stalled_;
   std::set<checkpoint::StoreId> seated_, forsaken_;
   Epoch saving_epoch_, begun_epoch_;
   std::int64_t latest_saved_ = 0, told_saved_ = 0, noted_ = 0;

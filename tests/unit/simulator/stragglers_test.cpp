@@ -217,16 +217,35 @@ TEST(Stragglers, AClientThatIsSlowToSyncItsVoteStillBreaksATie) {
   EXPECT_EQ(job.cluster.referee.begun_epoch(), second);  // Another would need another sync.
 }
 
-TEST(Stragglers, AHiccupIsIgnored) {
-  Rehearsal job(3, 1);
-  ASSERT_TRUE(job.await(Kind::saved));
-  for (int hiccups = 0; hiccups < 10; ++hiccups) {
-    job.cluster.slow_down(job.cluster.holders()[0], Resource::processor);
-    job.run_for(3s);
-    job.cluster.slow_down(job.cluster.holders()[0], std::nullopt);
-    job.run_for(40s);
+/// Halves the speed of a machine for 3 s, which wastes 1.5 s.
+void hiccup(Rehearsal& job, int host, Time calm) {
+  job.cluster.slow_down(host, Resource::processor);
+  job.run_for(3s);
+  job.cluster.slow_down(host, std::nullopt);
+  job.run_for(calm);
+}
+
+TEST(Stragglers, HiccupsThatWasteATwentiethAreIgnoredForEver) {
+  for (int seat = 0; seat < 3; ++seat) {
+    Rehearsal job(3, 1, "", 1 + seat, 500'000);
+    ASSERT_TRUE(job.await(Kind::saved));
+    for (int hiccups = 0; hiccups < 60; ++hiccups) hiccup(job, job.cluster.holders()[seat], 27s);
+    EXPECT_EQ(job.cluster.events[Kind::straggler] + job.cluster.events[Kind::resumed], 0);
   }
-  EXPECT_EQ(job.cluster.events[Kind::straggler], 0);
+}
+
+TEST(Stragglers, FrequentHiccupsAreIgnoredUntilTheyHaveCostASwap) {
+  for (int seat = 0; seat < 3; ++seat) {
+    Rehearsal job(3, 1, "", 1 + seat);
+    ASSERT_TRUE(job.await(Kind::saved));
+    const int host = job.cluster.holders()[seat];
+    for (int hiccups = 0; hiccups < 2; ++hiccups) hiccup(job, host, 5s);
+    EXPECT_EQ(job.cluster.events[Kind::straggler] + job.cluster.events[Kind::resumed], 0);
+    for (int hiccups = 2; hiccups < 10; ++hiccups) hiccup(job, host, 5s);
+    EXPECT_EQ(job.cluster.events[Kind::straggler], 1);
+    EXPECT_EQ(job.cluster.events[Kind::resumed], 1);
+    EXPECT_FALSE(works(job, host));
+  }
 }
 
 TEST(Stragglers, SwapsThatCureNothingBecomeRare) {
