@@ -14,7 +14,7 @@ a daily program that numbers its results overwrote the day before's; a trial tha
 | What to do about a result among the inputs | Hide it, or refuse the write | Refuse. Nothing on the disk tells a result from an input, and a run without `--job` remembers nothing |
 | What the launch refuses | Any write whose path *could* overlap a pattern, or one that is sure to | Sure to. In `write x to path` the path could be anything, so the first would refuse most programs that use `glob`. An unknown value is spelt `{string}` or `{number}`, which only `*` matches; the run checks the rest |
 | A write inside a matched folder, as in `for day in glob("day*/")` | Refuse all, or only if the folder is new | Only if it is new, since nothing else changes the list. If the write comes before the look, whether the disk shows its folder depends on when it is published. So a folder counts as the user's only once a look has found it |
-| `glob("parts/*")` after writing parts under another `--output` | List them, list nothing, or refuse | 0.3.0 listed them. An empty list would turn that program's sum into 0, just after its user had obeyed "give another --output". So a pattern that finds no input, but would match such a write, is refused |
+| `glob("parts/*")` after writing parts under another `--output` | List them, list nothing, or refuse | 0.3.0 listed them. An empty list would turn that program's sum into 0, just after its user had obeyed "give another --output". So a pattern that finds no input, but would match such a write, is refused. A trial showed that one stale part in `--input` defeated that, so a match that the program has written anew is no input either |
 | `glob` without a wildcard | A pattern, or `exists` | `exists`. The record of a look does not say which of the two asked, so any other choice would differ after a recovery |
 | A look inside an `each` | Check when the member asks, or when its turn comes | At its turn. Otherwise the refusal would depend on which members had been applied |
 
@@ -23,7 +23,7 @@ A list used to carry the count of writes at which it was made, for the job and f
 **A wrong guess.** It seemed that all tracking of written names could go. But `exists` must find a write that is not published yet, by any link, so a map of real paths stays.
 
 **What the rule cannot see.** A link that leads nowhere yet, or to a folder without a match, is not followed for a wildcard. The first run may then write behind it. The next finds the match, and is refused.
-Another program's results are inputs like any others.
+An input whose HDF5 external link leads to an output is that output, as it would be to any reader. Another program's results are inputs like any others.
 
 ## Telling Tessel's folders from the user's
 A second trial found that wildcards dropped the user's own folders in two ways, with status 0. Both were guesses from what a folder held.

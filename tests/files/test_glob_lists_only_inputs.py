@@ -167,3 +167,16 @@ def test_only_a_folder_that_was_made_for_unpublished_writes_is_not_found(tessel,
     tessel("run", tessel.write(writes), "--job", "job")
     assert tessel("run", tessel.write(looks)).stdout == "3 3 true true\n"
     assert not list(tmp_path.glob("day*/**/.*"))
+
+
+@pytest.mark.parametrize("way", [["--interpret"], ["-n", 2]], ids=["interpreted", "compiled"])
+def test_parts_of_an_earlier_run_among_the_inputs_do_not_shorten_a_gathering(tessel, tmp_path, way):
+    (tmp_path / "parts").mkdir()
+    np.save(tmp_path / "parts/0.npy", [100.0])
+    program = tessel.write("""param parts = 3
+        var total = 0.0
+        for k in 0..parts { write k + 1.0 to "parts/{k}.npy" }
+        for path in glob("parts/*.npy") { input x: [0..1] f64 from path; total += x[0] }
+        print total""")
+    assert "parts/1.npy, loop over the names" in tessel("run", program, *way, "--output", "out", status=1).stderr
+    assert tessel("run", program, *way, "--output", "out", "--set", "parts=1").stdout == "1\n"

@@ -97,11 +97,13 @@ bool Footprint::finds(const Place& place, const std::string& name) const {
   return false;
 }
 
-const Footprint::Write* Footprint::find_write(const Place& place) const {
+const Footprint::Write* Footprint::find_write(const Place& place,
+                                              const std::set<std::int64_t>& but_for) const {
   const std::string start = fixed_start(place.whole);
   for (auto write = writes_.lower_bound(start);
        write != writes_.end() && write->first.starts_with(start); ++write)
-    if (finds(place, write->first)) return &write->second;
+    if (!but_for.contains(write->second.number) && finds(place, write->first))
+      return &write->second;
   return nullptr;
 }
 
@@ -163,12 +165,23 @@ void Footprint::add_look(const std::string& pattern, const Names& found) {
     for (const std::string& match : matches) add_with_parents(users_own_, match);
     looks_[pattern] = found;
   }
-  if (!found.empty() || writes_.empty()) return;
-  if (const Write* write = find_write(place_of(output_directory_, pattern)))
+  if (writes_.empty()) return;
+  // Reading a match that has been written gives the program's own file, and no input.
+  std::set<std::int64_t> listed;
+  for (const std::string& match : found) {
+    const auto write = writes_.find(real_name(output_directory_ / match));
+    if (write == writes_.end()) return;
+    listed.insert(write->second.number);
+  }
+  if (const Write* write = find_write(place_of(output_directory_, pattern), listed))
     throw UserError(fmt::format(
-        "glob(\"{}\") lists only inputs, and finds none. To gather the program's own files, such "
+        "glob(\"{}\") lists only inputs, and finds none{}. To gather the program's own files, such "
         "as {}, loop over the names that it gave them",
-        pattern, write->path));
+        pattern,
+        found.empty()
+            ? ""
+            : " that the program has not written anew (to list those, call it before the writes)",
+        write->path));
 }
 
 }  // namespace tessel::files

@@ -26,7 +26,8 @@ class Footprint {
   std::int64_t first_write(const std::string& name) const;
 
   /// For a pattern with wildcards, and its matches. Throws a UserError if it could find an earlier
-  /// write, or if it has found nothing and the writes in the output directory seem to be meant.
+  /// write, or if it has found no other name and the writes in the output directory seem to be
+  /// meant.
   void add_look(const std::string& pattern, const Names& found);
   /// That folder was there before the run, so a write into it adds no match.
   void add_users_folder(const std::string& path);
@@ -50,7 +51,7 @@ class Footprint {
 
   Place place_of(const std::filesystem::path& start, const std::string& pattern) const;
   bool finds(const Place& place, const std::string& name) const;
-  const Write* find_write(const Place& place) const;
+  const Write* find_write(const Place& place, const std::set<std::int64_t>& but_for = {}) const;
 
   std::filesystem::path input_directory_, output_directory_;
   Lender* submitter_;
