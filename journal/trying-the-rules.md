@@ -16,20 +16,21 @@ Most earlier fixes had made new bugs, so each rule was tried on the real program
 
 ## A record means its fields, or is refused: a second trial
 
-Another model read the checker for ways past the rule, and then tried them. It took about 15 minutes by the clock, not 30: it stopped when a second batch of probes found only one new kind.
-There were 251 generic functions, each on four shapes of record and against the same function on each field. They used the library's quantiles, transforms, kept states and solvers.
+Another model read the checker for ways past the rule, and then tried them. It took two spells, of about 12 and 5 minutes by the clock, which is less than the half hour that was asked for. The second attacked the fixes of the first.
+There were 307 generic functions, each on four shapes of record and against the same function on each field. They used the library's quantiles, transforms, kept states and solvers.
 One program gave all seven solvers and both tests a record with two ranks, two borders and a number.
 
 | Found | Example | Now |
 |---|---|---|
 | A column's mean, by a slice, covered all the fields | `let centre = mean[R, j](x)` | Refused: a slice or a plain range does not take a dimension |
 | A helper without types hid a total, also through a solver | `fn centre(v) = mean(v)` and `x - centre(x)` | Refused: a shape remembers that a user's generic function passed it on |
+| That fix forgot a closure's result | `fn get() = x` and `centred(get())` | Refused |
 | A total in a prefix | `[0..size(R) div 2] y = 0` | Refused |
 | A total as a function's array result | `fn filled<Q>(a: [Q] f64) -> [Q] f64 = mean(a)` | Refused |
 | `lsmr_many` refused a record for `x` | | Mended |
 | `lbfgs` refused a record whose fields have borders, as the manual's `Model` has | | Mended |
 
-The other differences were totals as the manual defines them: named by `let`, passed as an argument, or deciding an `if` or a loop.
+The other differences were totals as the manual defines them: named by `let` or `region`, passed as an argument, or deciding an `if` or a loop. A named total under a mask, or over a part such as `shrink(S, 1)`, is one too.
 Two refusals are needless but safe, and stay: `norm([x[i], z[i]])` at one field, and a local function with a parameter over the outer function's `R`.
 
 ## The laws again

@@ -84,6 +84,8 @@ def help_for(tessel, text):
     "fn at(k: int) = x[k]; fn outer(k: int) = at(0); [i in R] y = outer(i)",
     "fn call(g: fn) = g(); [i in R] y = call(fn() = sum[j in R where j <= i](x[j]))",
     "fn centred(v) = v - mean(v); y = centred(x)",
+    "fn get() = x; fn centred(v) = v - mean(v); y = centred(get())",
+    "fn centred(v) { fn get() = v; return get() - mean(get()) }; y = centred(x)",
     "fn centre(v) = mean(v); y = x - centre(x)",
     "fn length(v) = size(v); fn outer(v) = length(v); y = x / outer(x)",
     "fn shrink_to_one(inout v) { v /= max(v) }; y = x; shrink_to_one(y)",

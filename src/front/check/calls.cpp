@@ -246,6 +246,12 @@ bool is_for_users_generic(const std::optional<ArrayExpr>& argument) {
   return argument && group_in(*argument) && group_in(*argument)->shape.is_for_users_generic;
 }
 
+bool captures_users_generic(const FunctionName& function) {
+  return function.captures && std::ranges::any_of(*function.captures, [](const Capture& capture) {
+           return is_for_users_generic(ArrayExpr{capture.symbol.entity});
+         });
+}
+
 /// A call for each element is bound again for each field, with all that its defaults do.
 void refuse_repeated_changes(const Context& context, std::span<const tree::Stmt> binding,
                              Span call) {
@@ -259,7 +265,8 @@ void refuse_repeated_changes(const Context& context, std::span<const tree::Stmt>
 std::optional<Entity> call_with(Context& context, const FunctionName& declared, Arguments arguments,
                                 Span span, Stands stands, bool is_repeated = false) {
   const bool is_generic = std::ranges::any_of(arguments, is_generic_group);
-  const bool is_for_users = std::ranges::any_of(arguments, is_for_users_generic);
+  const bool is_for_users =
+      std::ranges::any_of(arguments, is_for_users_generic) || captures_users_generic(declared);
   const FunctionName function = specialise(context, declared, arguments);
   const std::size_t emitted = context.out->size();
   CallBinding binding = bind_arguments(context, signature_of(function), std::move(arguments), span);
@@ -277,7 +284,8 @@ std::optional<Entity> call_with(Context& context, const FunctionName& declared, 
 std::string spell_calls(const Context& context, const Syntax& call, const Arguments& arguments) {
   for (const std::optional<ArrayExpr>& argument : arguments)
     if (argument && group_in(*argument) && !context.names.module->is_library &&
-        std::ranges::none_of(arguments, is_generic_group))
+        std::ranges::none_of(arguments, is_generic_group) &&
+        std::ranges::none_of(arguments, is_for_users_generic))
       return spell_for_each_field(context, call, group_in(*argument)->shape);
   return context.call_for_each_field;
 }
