@@ -15,12 +15,28 @@ Most of a job's memory is such data, and it is the worst place for a flip: an it
 | Each worker checks when its own clock says so | No round is needed. But all wait for whoever is checking, so 64,000 workers would wait in every iteration |
 | Pace by the reckoned effort of `runtime/effort.h` | It is good to a factor of eight, and knows nothing of extern functions |
 | Checksums carried through the products (algorithm-based fault tolerance) | Only for sums of products, with a tolerance, and in the hottest loop |
-| **Check everything, at every save if that costs under 1%, and else at some** | Chosen. The workers agree on the distance by a round at every 16th check |
+| Check everything, at every save if that costs under 1%, and else at some | Built first, and replaced. A flip, a save without a check and then any other failure gave a wrong answer with status 0, since the workers with the evidence were gone |
+| **At every save, check what has been read since the last** | Chosen. See below |
 
-So there are three ends (`runtime/damage.h`). If nothing was saved or printed since the last check, the job recovers. If lines were printed, it stops and names them, and can be resumed.
-If a save was not checked, it ends with status 74, and the fact of that end refuses every later command.
+## No save without a check
+Damage reaches a save only by being read: by a statement, or by the save's own copying. So it is enough to check what was read. A sweep lists the box that each operand names (`runtime/reads`), and a dense array is hashed in blocks of 256 kB.
+Any other use of an array counts as a reading of all of it, so a new kind of step is safe without knowing of this. A member checks its copies whenever a result or its state leaves its thread.
+
+That deleted the unchecked save, the gate's `must_check`, the extra saves before a stop, a swap and a restart, the state `damaged`, and status 74. Two ends are left (`runtime/damage.h`): the job recovers, or, if it has printed since its last check, it stops and names the lines.
+
+**The price is that 1% is no longer a bound.** No scheme can keep both it and this. Let a job read each byte once between two saves, and do little else. To vouch for the second save it must read those bytes again, which doubles its traffic.
+If it does not, a flip and then a crash leave no evidence, and the only sound save is an older one, which promise 3 forbids going back to. A lookup at computed subscripts is worse: it counts as reading the whole table.
+
+## Arrays that an outer loop rebuilds
+The weights of an inversion were sealed only once two checks had seen one version, and were overwritten without a check. Now each array is looked at when an iteration ends, which is one comparison of versions.
+A version is sealed at once if the last one lasted four iterations, and otherwise when it has itself. It is checked, whole, before anything writes, moves or frees it (`Instances::before_change`).
+
+The two hashings must fit in 1% of the time since the version before appeared. Otherwise the history of an adjoint method, which is written once and read once, would be read twice more. Each worker decides by its own clock, but at the same iterations as the others.
+The compiler could have said which arrays an inner loop leaves alone, but not for how long, and that is what decides.
 
 ## The cost
+These figures are from before the two sections above. The main job reads all its sealed data between two saves, so only its weights have been added.
+
 The main job for 600 iterations (`latency`: 4,000), with 4 workers on two simulated machines, on a busy host. The times are those of the hashing itself, on the slowest worker.
 
 | | `grid` | `rays` | `latency` | `skew` |
@@ -39,13 +55,13 @@ A short job pays more than 1%: it hashes its unchanging data at least twice, whi
 - **A check before the first `output` is too late.** The matrix is released as soon as the loop ends. So the last check is on leaving the outermost loop.
 - **Rank 0 may be ahead of the worker that finds the damage,** and print a wrong line that this worker does not know of. So the first line after a check waits for a round.
 - **A flipped exponent often fails an `assert` first,** and the user would be told of a mistake and resume from a doubtful save. So such an error is preceded by a check.
-- **A stop's save was not always checked,** which an independent check found: a flip, a stop and a resumption gave a wrong answer with no failure anywhere. The save that a stop finds under way may be staged already. So an unchecked save is never the last: the coordinator asks for one more, with `Gate::must_check`. A swap, and a restart for machines that have joined, wait for one too.
+- **A stop's save was not always checked,** which an independent check found: a flip, a stop and a resumption gave a wrong answer with no failure anywhere. The save that a stop finds under way may be staged already. We first had the coordinator ask for one more, and then the same for swaps and restarts. Each was a special case of the hole that is now closed.
 - A panel's head has padding, which the bytes of an operator included. They must now be the same each time.
 
 ## What is not covered
-- Values that the loop changes, ghosts, and what the runtime derives and keeps: scatter schedules, copies of operands, pruned rows.
-- Data before its first seal, which is made when the first iteration ends. An array that the loop changes only now and then is sealed once two checks have seen one version of it, and is not checked again before it is overwritten. So one that an outer loop rebuilds is covered only in the middle of long inner loops.
-- A flip that is followed by a save that is not checked, and then by some other failure before the next check. The workers that had the evidence are gone. Only a job that cannot afford a check at every save is open to this.
-- Members check their copies at their own pace, so every save inside an `each` counts as unchecked.
+- Values that change in every iteration or nearly so, or that are rebuilt too often to hash in 1%. A hash can vouch only for the time between two readings of the data, so covering them doubles their traffic.
+- Data before its first seal, at the end of the first iteration that it lasts through.
+- Ghosts, and what the runtime derives and keeps: scatter schedules, copies of operands, pruned rows.
+- A line that was printed from damage, if another failure comes before the next check. It is shown at once, and a check before each line could cost as much as the iteration. The state and the files are right. The replay prints the line again, and the coordinator gives a notice if it differs from the one that it has kept.
 
 The manual names error-correcting memory as the assumption for all of these.

@@ -34,5 +34,5 @@ class InternalError(Error):
 
 
 def error_for(status, diagnostic, printed):
-    kind = {1: Mistake, 74: Error, 75: TryLater}.get(status, InternalError)
+    kind = {1: Mistake, 75: TryLater}.get(status, InternalError)
     return kind(diagnostic.strip() or f"tessel ended with status {status}", printed)

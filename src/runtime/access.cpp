@@ -24,6 +24,28 @@ Affine indices_of(const plan::Access& access, const dense::Region& region, const
   return map;
 }
 
+void add_reads(Instance& array, const plan::Operand& operand, const Affine& indices,
+               const dense::Region& region) {
+  if (region.box().empty()) return;
+  const std::optional<Affine> positions = to_positions(indices, array.region);
+  if (!positions || positions->is_cut_off(region.box())) return array.reads.add_all();
+  const dense::Box all = array.region.box();
+  // A stage that runs on ghosts reads those too.
+  dense::Box box = grown(positions->image(region.box()), array.format.below, array.format.above);
+  box.low[box.rank - 1] -= operand.before;
+  box.high[box.rank - 1] += operand.after;
+  for (int d = 0; d < box.rank; ++d) {
+    const bool is_outside = box.low[d] < 0 || box.high[d] > all.high[d];
+    if (std::ranges::count(operand.anywhere, d) > 0 ||
+        (is_outside && dense::echoes(array.format.border))) {
+      box.low[d] = 0;
+      box.high[d] = all.high[d];
+    }
+  }
+  if (box.contains(all)) return array.reads.add_all();
+  array.reads.add(intersection(box, all));
+}
+
 std::optional<Stray> find_stray(const plan::Operand& operand, const Affine& indices,
                                 const dense::Region& region, const Instance& array) {
   const Border border = operand.writes ? Border::none : array.format.border;

@@ -13,6 +13,11 @@ namespace tessel::runtime {
 dense::Affine indices_of(const plan::Access& access, const dense::Region& region,
                          const Frame& frame);
 
+/// Adds to the array's `reads` all that the operand may name, on any worker, in a sweep of
+/// `region`.
+void add_reads(Instance& array, const plan::Operand& operand, const dense::Affine& indices,
+               const dense::Region& region);
+
 /// The first position of `region` at which an unguarded operand names an index that has no value.
 struct Stray {
   dense::Point position, index;

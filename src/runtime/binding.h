@@ -51,6 +51,7 @@ class Binding {
   bool is_written(const Instance* array, std::span<Instance* const> arrays) const;
 
   const BoundOperand& operand(std::uint32_t number) const { return operands_[number]; }
+  const dense::Affine& indices(std::uint32_t operand) const { return indices_[operand]; }
   const dense::Region& region() const { return region_; }
   const dense::Layout& layout() const { return *layout_; }
   const dense::Partition& partition() const { return partition_; }

@@ -509,6 +509,7 @@ void Executor::run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from,
 }
 
 void Executor::execute(const plan::Multiply& multiply) {
+  instances_.declared(worker_.plan.products[multiply.product].matrix).reads.add_all();
   worker_.products.multiply(multiply.product);
 }
 

@@ -87,6 +87,12 @@ Instances::Instances(collectives::Team& team, const plan::Plan& plan, const Fram
 Instances::~Instances() = default;
 
 Instance& Instances::operator[](plan::ArrayId id) {
+  Instance& instance = declared(id);
+  instance.reads.add_all();
+  return instance;
+}
+
+Instance& Instances::declared(plan::ArrayId id) {
   TESSEL_CHECK(names_[id], "the array `" + plan_.arrays[id].name + "` is used but not declared");
   return *names_[id];
 }
@@ -125,6 +131,7 @@ SharedInstance Instances::declare(plan::ArrayId id, const dense::Region& region,
 
 void Instances::retire(Instance* instance) {
   const std::unique_ptr<Instance> owned(instance);
+  before_change(*instance);
   all_.erase(instance->serial);
   if (!instance->halo || instance->halo->is_under_way()) return;
   if (spare_halos_.size() == kSpareHalos) spare_halos_.erase(spare_halos_.begin());
@@ -150,6 +157,7 @@ void Instances::make_sparse(Instance& instance, sparse::Sorted entries) {
 }
 
 void Instances::make_sparse(Instance& instance, sparse::Array values) {
+  before_change(instance);
   finish_halo(instance);
   instance.dense.reset();
   instance.sparse = std::make_shared<sparse::Array>(std::move(values));
@@ -159,6 +167,7 @@ void Instances::make_sparse(Instance& instance, sparse::Array values) {
 
 void Instances::update_sparse(Instance& instance, sparse::Updates updates) {
   if (instance.region.box().empty()) return;  // Any position is the stand-in for a failed check.
+  before_change(instance);
   const plan::Array& array = plan_.arrays[instance.declared_as];
   if (!instance.is_sparse())
     make_sparse(instance, sparse::entries_of(team_, dense(instance), row_rank_of(array),
@@ -180,6 +189,7 @@ void Instances::lay_out(Instance& instance, const dense::Layout& layout) {
         known != kept.end() ? *known : kept.emplace_back(std::make_shared<dense::Layout>(layout));
   }
   if (std::exchange(instance.layout, shared) == shared) return;
+  before_change(instance);
   finish_halo(instance);
   instance.dense.reset();
 }
@@ -199,6 +209,7 @@ void Instances::follow_registry() {
 
 /// The version must change, so that a checkpoint stores the new tiles.
 void Instances::move_elements(Instance& instance) {
+  before_change(instance);
   const std::uint64_t before = instance.dense->version();
   const dense::Array old = *std::exchange(instance.dense, std::nullopt);
   dense::Array& moved = instance.dense.emplace(instance.layout, instance.format, team_.own_tiles());
@@ -301,6 +312,7 @@ Diagnostic Instances::out_of_memory() const {
 }
 
 dense::Array& Instances::for_writing(Instance& instance) {
+  before_change(instance);
   finish_halo(instance);
   dense::Array& array = dense(instance);
   instance.sparse.reset();

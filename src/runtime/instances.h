@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -14,6 +15,7 @@
 #include "data/dense/registry.h"
 #include "data/sparse/array.h"
 #include "runtime/frame.h"
+#include "runtime/reads.h"
 #include "runtime/traps.h"
 
 namespace tessel::runtime {
@@ -58,6 +60,9 @@ struct Instance {
   /// Then a snapshot leaves its values out.
   bool comes_from_outside() const { return is_copy || (is_row && !is_sparse()); }
 
+  bool is_sealed = false;  // See seals.h.
+  Reads reads;
+
   /// Changes with its values, on all workers at once.
   std::uint64_t version() const {
     return is_sparse() ? sparse_version : dense ? dense->version() : 0;
@@ -99,7 +104,16 @@ class Instances {
   /// What the name is bound to, or null.
   SharedInstance& name(plan::ArrayId id) { return names_[id]; }
   std::span<SharedInstance> names() { return names_.items; }
+  /// It counts as read, all of it. Whoever takes it by `declared` must add to its `reads` instead.
   Instance& operator[](plan::ArrayId id);
+  Instance& declared(plan::ArrayId id);
+
+  /// `unseal` is given each sealed array before its values are changed, moved or freed.
+  void unseal_by(std::function<void(Instance&)> unseal) { unseal_ = std::move(unseal); }
+  /// For those who write it by no call here.
+  void before_change(Instance& instance) {
+    if (instance.is_sealed && unseal_) unseal_(instance);
+  }
 
   /// A serial is given only when restoring.
   SharedInstance declare(plan::ArrayId id, const dense::Region& region, Border border,
@@ -163,6 +177,7 @@ class Instances {
   Traps& traps_;
   dense::Registry registry_;
   std::map<std::uint64_t, Instance*> all_;
+  std::function<void(Instance&)> unseal_;
   bool saves_;
   const std::int64_t& iterations_;  // That the job has ended.
   std::uint64_t next_serial_ = 0;

@@ -90,7 +90,7 @@ std::optional<dense::Relation> Predictor::Search::find(Keys& keys, std::size_t c
   return std::nullopt;
 }
 
-void Predictor::shorten(job::Snapshot::Image& image, const SavedArrays& arrays) {
+Keys Predictor::shorten(job::Snapshot::Image& image, const SavedArrays& arrays) {
   constexpr std::size_t kMostArrays = 4;
   Search& search = searches_[image.tile];
   Keys keys = largest_arrays(arrays, image.tile);
@@ -103,9 +103,9 @@ void Predictor::shorten(job::Snapshot::Image& image, const SavedArrays& arrays) 
       keys, [&](std::uint64_t key) { return search.versions[key] != earlier_versions[key]; });
   const std::size_t changed = std::min(keys.size() - unchanged.size(), kMostArrays);
   keys.resize(std::min(keys.size(), kMostArrays));
-  if (changed < 2 || is_first) return;
+  if (changed < 2 || is_first) return {};
   const std::optional<dense::Relation> relation = search.find(keys, changed, arrays, image.tile);
-  if (!relation) return;
+  if (!relation) return {};
 
   const dense::Tile& tile = arrays.at(keys.front())->tile(image.tile);
   const auto piece = std::ranges::find(image.pieces, keys.front(), &job::Snapshot::Piece::key);
@@ -126,6 +126,7 @@ void Predictor::shorten(job::Snapshot::Image& image, const SavedArrays& arrays) 
                             const std::string bytes = encoding::encode(*prediction);
                             sink(std::as_bytes(std::span(bytes)));
                           }});
+  return keys;
 }
 
 void add_predictions(const job::SavedImage& image, const SavedArrays& arrays) {

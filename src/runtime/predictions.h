@@ -20,7 +20,8 @@ using SavedArrays = std::map<std::uint64_t, dense::Array*>;
 /// Remembers from one snapshot to the next which arrays are related, or that none seem to be.
 class Predictor {
  public:
-  void shorten(job::Snapshot::Image& image, const SavedArrays& arrays);
+  /// Returns the keys of the arrays that it has related.
+  std::vector<std::uint64_t> shorten(job::Snapshot::Image& image, const SavedArrays& arrays);
 
  private:
   struct Search {

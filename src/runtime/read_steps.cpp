@@ -199,6 +199,7 @@ files::Intake read_into(Worker& worker, Instance& instance, const files::Locatio
     worker.instances.make_sparse(instance, std::move(*entries));
     if (array.is_operator) worker.products.prepare(instance);
   } else {
+    worker.instances.before_change(instance);
     instance.sparse.reset();
     intake = worker.files.read(location, declared, worker.instances.for_writing(instance));
   }

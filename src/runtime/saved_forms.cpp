@@ -87,7 +87,7 @@ FlatReader join(std::span<const job::SavedImage::Piece* const> pieces) {
 }  // namespace
 
 /// A piece is a box, and then its elements.
-void add_elements(job::Snapshot& snapshot, const Instance& instance) {
+void add_elements(job::Snapshot& snapshot, Instance& instance) {
   const dense::Array& array = *instance.dense;
   const Keys keys(instance, kElements, Need::optional);
   const std::int64_t most =
@@ -99,7 +99,8 @@ void add_elements(job::Snapshot& snapshot, const Instance& instance) {
     std::vector<dense::Box> boxes;
     cut(array.layout().box(image.tile), most, boxes);
     for (std::size_t piece = 0; const dense::Box& box : boxes) {
-      const auto write = [&tile, box](const ByteSink& sink) {
+      const auto write = [&instance, &tile, box](const ByteSink& sink) {
+        instance.reads.add(box);
         for (const dense::Point* corner : {&box.low, &box.high})
           sink(std::as_bytes(std::span(*corner)));
         if (!box.empty()) pack(tile.patch, box, kRunBytes, sink);

@@ -14,7 +14,7 @@ namespace tessel::runtime {
 enum class Need { optional, required };
 
 /// Always optional.
-void add_elements(job::Snapshot& snapshot, const Instance& instance);
+void add_elements(job::Snapshot& snapshot, Instance& instance);
 void add_entries(job::Snapshot& snapshot, const Instance& instance, const sparse::Sorted& entries,
                  Need need);
 void add_operator(job::Snapshot& snapshot, const Instance& instance, const sparse::Operator& matrix,

@@ -16,6 +16,7 @@ namespace tessel::runtime {
 namespace {
 
 constexpr double kPeriodsOfWork = 100;  // From one check to the next, in lengths of a check.
+constexpr std::int64_t kLeastLife = 4;  // In iterations. Any shorter, and the array just changes.
 
 /// A loop ends with a jump back to its head.
 std::vector<bool> steps_in_loops(const plan::Plan& plan) {
@@ -29,205 +30,241 @@ std::vector<bool> steps_in_loops(const plan::Plan& plan) {
   return is_in_loop;
 }
 
-std::set<const Instance*> instances_named(Instances& instances,
-                                          std::span<const plan::ArrayId> names) {
-  std::set<const Instance*> named;
-  for (const plan::ArrayId id : names) named.insert(instances.name(id).get());
-  return named;
-}
-
-using WriteTile = std::function<void(int tile, const ByteSink&)>;
-
-WriteTile writing_flat(std::function<void(int tile, Flat&)> flatten) {
-  return [flatten = std::move(flatten)](int tile, const ByteSink& sink) {
+/// `flatten` is given each of this worker's tiles, from 0.
+std::uint64_t hash_flat(Worker& worker, const std::function<void(int tile, Flat&)>& flatten) {
+  std::atomic<std::uint64_t> sum = 0;
+  worker.threads.run(worker.team.own_tiles().size(), [&](int /*thread*/, std::int64_t tile) {
     Flat flat;
-    flatten(tile, flat);
-    flat.write(0, flat.size(), sink);
-  };
+    flatten(int(tile), flat);
+    Hasher hasher;
+    flat.write(0, flat.size(), [&](std::span<const std::byte> run) { hasher.add(run); });
+    sum += hasher.value() * (2 * tile + 1);
+  });
+  return sum;
 }
 
-/// Ghosts are left out, since a halo renews them without a new version.
-WriteTile writing_elements(const dense::Array& array) {
-  return [&array](int number, const ByteSink& sink) {
-    constexpr std::size_t kRunBytes = 2 << 10;
-    const dense::Tile& tile = array.tiles()[number];
-    if (!tile.box.empty() && array.element_bytes() > 0) pack(tile.patch, tile.box, kRunBytes, sink);
-  };
+/// Stores that wait are sorted in without a new version.
+bool has_settled_entries(const Instance& instance) {
+  return instance.is_sparse() && !instance.sparse->waiting() && instance.sparse->sorted_form();
+}
+
+/// About how long it takes to hash a worker's elements. An operator or entries have cost far more
+/// to make than that.
+double seconds_to_hash(const Instance& instance, int workers) {
+  constexpr double kBytesPerSecond = 10e9;
+  constexpr double kLeastSeconds = 0.2e-6;
+  if (!instance.dense) return kLeastSeconds;
+  const int shares = instance.dense->layout().is_replicated() ? 1 : workers;
+  const double bytes = double(instance.region.size()) * double(instance.format.element_bytes);
+  return kLeastSeconds + bytes / shares / kBytesPerSecond;
 }
 
 }  // namespace
 
-/// One form of an array.
-struct Seals::Data {
-  Key key;
-  const Instance* instance = nullptr;
-  WriteTile write_tile;  // This worker's tiles count from 0.
-};
+Seals::Seals(Worker& worker)
+    : worker_(worker),
+      is_in_loop_(steps_in_loops(worker.plan)),
+      histories_(worker.plan.arrays.size(), {.noticed_at = Clock::now()}) {
+  worker.instances.unseal_by(std::bind_front(&Seals::unseal, this));
+}
 
-Seals::Seals(Worker& worker) : worker_(worker), is_in_loop_(steps_in_loops(worker.plan)) {}
+Seals::~Seals() { worker_.instances.unseal_by({}); }
 
 bool Seals::is_member() const { return worker_.member_files != nullptr; }
 
-std::vector<Seals::Data> Seals::all_data() const {
-  std::vector<Data> all;
-  for (const auto& [serial, instance] : worker_.instances.all()) {
-    if (const auto& array = instance->dense; array && array->version() != 0)
-      all.push_back({{kElements, array->version()}, instance, writing_elements(*array)});
-    if (const sparse::Operator* matrix = worker_.products.operator_of(*instance))
-      all.push_back({{kOperator, matrix->serial()},
-                     instance,
-                     writing_flat(std::bind_front(&sparse::Operator::flatten, matrix))});
-    // Stores that wait are sorted in without a new version.
-    if (!instance->is_sparse() || instance->sparse->waiting()) continue;
-    if (const auto& entries = instance->sparse->sorted_form())
-      all.push_back(
-          {{kEntries, instance->version()},
-           instance,
-           writing_flat([&entries](int tile, Flat& flat) { flat(entries->tiles[tile]); })});
+void Seals::end_iteration(const plan::Iteration& iteration) {
+  ++ticks_in_loop_;
+  look_at(iteration);
+  tick();
+}
+
+/// It runs at every iteration, so an array is considered only when its age is a power of two.
+void Seals::look_at(const plan::Iteration& iteration) {
+  if (worker_.job.survey) return;
+  for (const plan::ArrayId id : iteration.live) {
+    Instance* const instance = worker_.instances.name(id).get();
+    const std::uint64_t version = instance != nullptr ? instance->version() : 0;
+    History& history = histories_[id.value];
+    if (version == 0 || std::exchange(history.seen_at, ticks_) == ticks_) continue;
+    if (const std::uint64_t last = std::exchange(history.version, version); last != version) {
+      history.is_first = last == 0;
+      history.last_life = std::exchange(history.age, 0);
+    }
+    if (!std::has_single_bit(std::uint64_t(++history.age))) continue;
+    if (history.is_first || std::max(history.age, history.last_life) >= kLeastLife)
+      consider(*instance, history, std::ranges::count(iteration.changing, id) > 0);
   }
-  return all;
 }
 
-Seals::Seal Seals::hash(const Data& data) const {
+void Seals::consider(Instance& instance, History& history, bool is_rebuilt) {
+  const Clock::time_point now = Clock::now();
+  const bool is_early = history.is_first || history.last_life >= kLeastLife;
+  if (history.age == (is_early ? 1 : kLeastLife))
+    history.last_noticed_at = std::exchange(history.noticed_at, now);
+  const Seconds hashing(2 * seconds_to_hash(instance, worker_.team.size()));
+  const bool is_hashed_once = history.is_first && (!is_rebuilt || instance.is_as_read());
+  Seal& seal = seal_for(instance);
+  seal.is_made |= is_hashed_once || now - history.last_noticed_at >= kPeriodsOfWork * hashing;
+  complete(seal);
+}
+
+void Seals::begin_member() {
+  for (const plan::OuterArray& outer : worker_.plan.boundary.arrays) {
+    Instance* const copy = worker_.instances.name(outer.array).get();
+    if (copy == nullptr || !copy->is_copy || copy->is_sealed) continue;
+    Seal& seal = seal_for(*copy);
+    seal.is_made = true;
+    complete(seal);
+  }
+}
+
+Seals::Seal& Seals::seal_for(Instance& instance) {
+  Seal& seal = seals_[instance.serial];
+  if (!instance.is_sealed || seal.version != instance.version()) {
+    seal = {.instance = &instance, .version = instance.version()};
+    instance.is_sealed = has_new_seals_ = true;
+  }
+  return seal;
+}
+
+/// Hashes the forms that the seal lacks. An array can gain one without a new version.
+void Seals::complete(Seal& seal) {
+  Instance& instance = *seal.instance;
+  if (!seal.is_made || seal.version != instance.version()) return;
   const Clock::time_point began = Clock::now();
-  std::atomic<std::uint64_t> sum = 0;
-  std::atomic<std::uint64_t> all_bytes = 0;
-  worker_.threads.run(worker_.team.own_tiles().size(), [&](int /*thread*/, std::int64_t tile) {
-    Hasher hasher;
-    std::uint64_t bytes = 0;
-    data.write_tile(int(tile), [&](std::span<const std::byte> run) {
-      hasher.add(run);
-      bytes += run.size();
-    });
-    sum += hasher.value() * (2 * tile + 1);
-    all_bytes += bytes;
-  });
-  return {sum, all_bytes, Clock::now() - began};
+  const bool is_new = !seal.elements && !seal.entries && !seal.matrix;
+  const auto& array = instance.dense;
+  if (array && array->version() != seal.version_of_elements) {
+    seal.elements.emplace(*array, worker_.threads);
+    seal.version_of_elements = array->version();
+  }
+  if (!has_settled_entries(instance))
+    seal.entries.reset();
+  else if (!seal.entries)
+    seal.entries = FlatHash{.hash = hash_entries(instance)};
+  const sparse::Operator* const matrix = worker_.products.operator_of(instance);
+  if (matrix != nullptr && (!seal.matrix || seal.matrix->version != matrix->serial()))
+    seal.matrix = FlatHash{matrix->serial(), hash_operator(*matrix)};
+  seal.cost = std::max<Seconds>(seal.cost, Clock::now() - began);
+  if (is_new) instance.reads.clear();
 }
 
-void Seals::verify(const Data& data, Seal& seal) const {
-  const Seal now = hash(data);
-  if (now.hash != seal.hash)
-    throw BrokenSeal{quoted(worker_.plan.arrays[data.instance->declared_as])};
-  seal.cost = std::min(seal.cost, now.cost);
+std::uint64_t Seals::hash_entries(const Instance& instance) const {
+  const sparse::Sorted& entries = *instance.sparse->sorted_form();
+  return hash_flat(worker_, [&](int tile, Flat& flat) { flat(entries.tiles[tile]); });
 }
 
-void Seals::check() {
-  for (const Data& data : all_data())
-    if (const auto seal = seals_.find(data.key); seal != seals_.end()) verify(data, seal->second);
-  vouch();
+std::uint64_t Seals::hash_operator(const sparse::Operator& matrix) const {
+  return hash_flat(worker_, std::bind_front(&sparse::Operator::flatten, &matrix));
 }
 
-void Seals::vouch() {
-  checked_at_ = Clock::now();
+/// Of what has been read. It does not throw, since a destructor may call it.
+void Seals::verify(Seal& seal) {
+  Instance& instance = *seal.instance;
+  if (!seal.is_made || seal.version != instance.version() || instance.reads.empty()) return;
+  const Clock::time_point began = Clock::now();
+  bool is_intact = true;
+  if (seal.elements && instance.dense && instance.dense->version() == seal.version_of_elements)
+    is_intact &= seal.elements->match(*instance.dense, instance.reads, worker_.threads);
+  if (seal.entries && has_settled_entries(instance))
+    is_intact &= hash_entries(instance) == seal.entries->hash;
+  const sparse::Operator* const matrix = worker_.products.operator_of(instance);
+  if (seal.matrix && matrix != nullptr && matrix->serial() == seal.matrix->version)
+    is_intact &= hash_operator(*matrix) == seal.matrix->hash;
+  if (instance.reads.is_all()) seal.cost = std::min<Seconds>(seal.cost, Clock::now() - began);
+  instance.reads.clear();
+  if (!is_intact) broken_ = {quoted(worker_.plan.arrays[instance.declared_as])};
+}
+
+void Seals::unseal(Instance& instance) {
+  instance.reads.add_all();
+  verify(seals_.extract(instance.serial).mapped());
+  instance.reads.add_all();
+  instance.is_sealed = false;
+  may_be_checking_ = true;
+}
+
+void Seals::check_reads() {
+  for (auto& [serial, seal] : seals_) {
+    verify(seal);
+    complete(seal);
+  }
+  throw_if_broken();
   if (!awaits_members_) unchecked_ = {worker_.progress.iterations, worker_.progress.lines};
 }
 
-void Seals::renew(const plan::Iteration* iteration) {
-  std::set<const Instance*> live;
-  std::set<const Instance*> changing;
-  if (iteration != nullptr) {
-    live = instances_named(worker_.instances, iteration->live);
-    changing = instances_named(worker_.instances, iteration->changing);
-  }
-  std::map<Key, Seal> kept;
-  std::set<Key> seen;
-  bool has_new_seals = false;
-  for (const Data& data : all_data()) {
-    const Instance& instance = *data.instance;
-    auto seal = seals_.extract(data.key);
-    if (!live.contains(&instance) && !instance.is_copy) {
-      if (seal) verify(data, seal.mapped());
-      continue;
-    }
-    seen.insert(data.key);
-    // An operator or an input has cost far more to make than to hash, so it need not prove to last.
-    const bool is_lasting = seen_.contains(data.key) || !changing.contains(&instance) ||
-                            data.key.first == kOperator ||
-                            instance.version() == instance.version_read;
-    if (seal) {
-      kept.insert(std::move(seal));
-    } else if (is_lasting) {
-      kept[data.key] = hash(data);
-      has_new_seals = true;
-    }
-  }
-  seals_ = std::move(kept);
-  seen_ = std::move(seen);
-  pace(has_new_seals);
+void Seals::check_all() {
+  for (auto& [serial, seal] : seals_) seal.instance->reads.add_all();
+  check_reads();
+  checked_at_ = Clock::now();
 }
+
+void Seals::cover(job::Snapshot& snapshot, const plan::Iteration& iteration) {
+  if (is_member()) return;                      // A member is checked when anything leaves it.
+  if (ticks_in_loop_ == 0) look_at(iteration);  // The first iteration may be very long.
+  may_be_checking_ |= !seals_.empty();
+  snapshot.confirm = [this] { check_reads(); };
+}
+
+/// Without snapshots, members check their copies at their own pace until the loop is left.
+void Seals::note_members() { awaits_members_ = !worker_.host.takes_snapshots(); }
 
 Seals::Seconds Seals::cost() const {
   Seconds sum{};
-  for (const auto& [key, seal] : seals_) sum += seal.cost;
+  for (const auto& [serial, seal] : seals_) sum += seal.cost;
   return sum;
 }
 
+void Seals::tick() {
+  if (++ticks_ < due_ || (worker_.host.saves() && !is_member())) return;
+  may_be_checking_ |= !seals_.empty() && paced_checks_ > 0;
+  check_reads();
+  pace();
+}
+
 /// The workers confer only now and then, since that is a round.
-void Seals::pace(bool has_new_seals) {
-  constexpr std::int64_t kRenewalsPerConference = 16;
-  constexpr std::int64_t kLeastUnsavedStride = 32;
-  constexpr std::uint64_t kNegligibleBytes = 512 << 10;  // Beside a save.
-  constexpr Seconds kShortestUnsavedPeriod(0.1);
-  const bool checks_at_saves = worker_.host.saves() && !is_member();
-  ++renewals_;
+void Seals::pace() {
+  constexpr std::int64_t kChecksPerConference = 16;
+  constexpr std::int64_t kLeastStride = 32;
+  constexpr Seconds kShortestPeriod(0.1);
+  ++paced_checks_;
+  const bool has_new_seals = std::exchange(has_new_seals_, false);
   if (seals_.empty()) {
     stride_ = 0;
-  } else if (has_new_seals || std::has_single_bit(std::uint64_t(renewals_)) ||
-             renewals_ % kRenewalsPerConference == 0) {
-    std::uint64_t bytes = 0;
-    for (const auto& [key, seal] : seals_) bytes += seal.bytes;
-    Seconds period = kPeriodsOfWork * cost();
-    if (!checks_at_saves) period = std::max(period, kShortestUnsavedPeriod);
-    if (checks_at_saves && bytes <= kNegligibleBytes) period = {};
+  } else if (has_new_seals || std::has_single_bit(std::uint64_t(paced_checks_)) ||
+             paced_checks_ % kChecksPerConference == 0) {
+    const Seconds period = std::max(kPeriodsOfWork * cost(), kShortestPeriod);
     const Clock::time_point now = Clock::now();
     const Seconds past = now - std::exchange(paced_at_, now) + std::chrono::nanoseconds(1);
     const auto ticks = double(ticks_ - std::exchange(ticks_when_paced_, ticks_));
     stride_ = collectives::max_of_all(worker_.team, std::int64_t(period / past * ticks));
   }
-  if (!checks_at_saves) stride_ = std::max(stride_, kLeastUnsavedStride);
+  stride_ = std::max(stride_, kLeastStride);
   due_ = ticks_ + stride_;
-}
-
-/// A job that saves only makes its first seals here. Its checks are worth more at its saves.
-void Seals::check_if_unsaved(const plan::Iteration* iteration) {
-  if (worker_.job.survey || (renewals_ > 0 && worker_.host.saves() && !is_member())) return;
-  may_be_checking_ = !seals_.empty();
-  check();
-  renew(iteration);
-}
-
-void Seals::cover(job::Snapshot& snapshot, const plan::Iteration& iteration) {
-  if (is_member()) return;  // Its snapshots are copies, which the job may save later.
-  const bool is_due = ++ticks_ >= due_ || worker_.host.must_check_save();
-  unchecked_.has_save |= !is_due || awaits_members_;
-  if (!is_due) return;
-  renew(&iteration);
-  may_be_checking_ = !seals_.empty();
-  snapshot.confirm = [this] { check(); };
 }
 
 void Seals::pass_outside_loops() {
   if (!worker_.stack.empty()) return;  // The call may be in a loop.
   const std::int64_t ticks = std::exchange(ticks_in_loop_, 0);
   if (is_member()) {
-    if (ticks > 0 && ticks >= stride_) check();  // There may be millions of short ones.
+    if (ticks > 0 && ticks >= stride_) check_reads();  // There may be millions of short ones.
     return;
   }
   may_be_checking_ |= !seals_.empty() || awaits_members_;
   if (awaits_members_) worker_.loops.check_seals();
   if (std::exchange(awaits_members_, false) || ticks > 0 ||
       Clock::now() - checked_at_ > kPeriodsOfWork * cost())
-    check();
+    check_all();
 }
 
 void Seals::await_checks() {
+  throw_if_broken();
   if (std::exchange(may_be_checking_, false)) collectives::max_of_all(worker_.team, 0);
 }
 
 void Seals::rule_out_damage() try {
-  if (seals_.empty() || is_member() || awaits_members_) return;
-  check();
+  if (is_member() || awaits_members_ || (seals_.empty() && !may_be_checking_)) return;
+  check_reads();
   collectives::max_of_all(worker_.team, 0);
 } catch (const BrokenSeal& broken) {
   report(broken);
@@ -252,8 +289,7 @@ std::string Seals::describe_outputs() const {
   std::vector<std::string> outputs;
   if (has_unchecked_lines())
     outputs.push_back(fmt::format("what is printed from line {} on", unchecked_.first_line + 1));
-  // A file waits for a save.
-  if (unchecked_.has_save || !worker_.host.saves()) {
+  if (!worker_.host.saves()) {  // Otherwise a file waits for a save.
     outputs.insert(outputs.end(), unchecked_.files.begin(), unchecked_.files.end());
     if (unchecked_.has_more_files) outputs.emplace_back("all the files written after those");
   }
@@ -265,18 +301,13 @@ void Seals::report(const BrokenSeal& broken) const {
   using enum Damage::Reach;
   if (is_member()) throw broken;
   const bool saves = worker_.host.saves();
-  Damage::Reach reach = saves && has_unchecked_lines() ? log : memory;
-  if (unchecked_.has_save) reach = save;
+  const Damage::Reach reach = saves && has_unchecked_lines() ? log : memory;
   std::string message = fmt::format(
-      "{} was damaged in the memory of {}{}, at some time after iteration {}. That memory may be "
-      "faulty. {}",
+      "{} was damaged in the memory of {}{}, and may have been used so after iteration {}. That "
+      "memory may be faulty. {}",
       broken.array, saves ? "machine " : "", worker_.host.machine(), unchecked_.iteration,
       describe_outputs());
   if (reach == log) message += ". The checkpoint is sound, and the same command resumes from it";
-  if (reach == save)
-    message +=
-        ". The saved state may be wrong too, so the job cannot go on. Start afresh with another "
-        "--job, and without that machine";
   throw Damage(message, reach);
 }
 

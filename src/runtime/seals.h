@@ -1,24 +1,28 @@
-// Notices bits that flip in memory, in the data that a loop does not change.
+// Notices bits that flip in memory, in the arrays that last through many iterations.
 //
-// A **seal** is the hash of one version of an array's elements, its sorted entries or its operator.
-// A **check** hashes all that data again. Checks come at the same iterations on all workers, since
-// each one holds up the others, and take about a hundredth of the time:
+// A **seal** is the hash of one version of an array: of its elements, its sorted entries and its
+// operator. A **check** hashes that data again. There are three rules.
 //
-//   a job that saves      at every save if it can afford that, and otherwise at some, and at a stop
-//   any other job         at some iterations, and at every restart point
-//   every job             when its outermost loop is left, so before its last outputs are written
+//   1. A lasting array is sealed when an iteration ends. If a loop keeps rebuilding it, the hashing
+//      must fit in a hundredth of the time between two versions.
+//   2. Every snapshot waits for a check of what has been read since the last, so no save rests on
+//      damage. A job without saves makes such checks at some iterations, in a hundredth of its
+//      time.
+//   3. All of an array is checked before it is overwritten or released, and when the outermost
+//      loop is left, so before the last outputs are written.
 //
-// The clock decides how far apart they are. That is safe, because a check changes no value.
-// See journal/checking-memory.md.
+// The clock takes part, which is safe because a check changes no value. Workers check at the same
+// steps, since each one holds up the others. See journal/checking-memory.md.
 #pragma once
 
 #include <chrono>
 #include <map>
-#include <set>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/job/host.h"
+#include "runtime/hashed_blocks.h"
 #include "runtime/instances.h"
 
 namespace tessel::runtime {
@@ -30,35 +34,37 @@ struct BrokenSeal {
   std::string array;
 };
 
-/// All workers make the same calls in the same order, but for `check`.
+/// All workers make the same calls in the same order, but for the two checks.
 class Seals {
  public:
   explicit Seals(Worker& worker);
+  ~Seals();
+  Seals(const Seals&) = delete;
+  Seals& operator=(const Seals&) = delete;
 
   /// Before each step.
   void come_to(plan::StepId step) {
+    throw_if_broken();
     if (!is_in_loop_[step.value]) pass_outside_loops();
   }
-  void end_iteration(const plan::Iteration& iteration) {
-    ++ticks_in_loop_;
-    if (++ticks_ >= due_) check_if_unsaved(&iteration);
-  }
-  /// The copies of outer arrays outlast a member.
-  void end_member() {
-    if (++ticks_ >= due_) check_if_unsaved(nullptr);
-  }
-  /// Makes the save wait for a check, if one is due. That comes after the host has copied the
-  /// pieces, so that it vouches for those too.
+  void end_iteration(const plan::Iteration& iteration);
+  /// Makes the save wait for a check. That comes after the host has copied the pieces, so that it
+  /// vouches for those too.
   void cover(job::Snapshot& snapshot, const plan::Iteration& iteration);
 
-  /// Until the loop is left, results come from copies that other threads check at their own pace.
-  void note_members() { awaits_members_ = true; }
+  /// In a member's own worker, whose copies of outer arrays outlast it.
+  void begin_member();
+  void end_member() { tick(); }
+  /// In the worker that runs an `each`.
+  void note_members();
+
   /// Comes before a line is printed. Rank 0 may be ahead of a worker that is still checking.
   void await_checks();
   void note_write(const std::string& path);
 
-  /// Sends nothing.
-  void check();
+  /// These send nothing.
+  void check_reads();
+  void check_all();
   /// For an error that all workers have met, before the program is blamed for it. Collective.
   void rule_out_damage();
   /// Throws the `Damage`.
@@ -67,44 +73,67 @@ class Seals {
  private:
   using Clock = std::chrono::steady_clock;
   using Seconds = std::chrono::duration<double>;
-  struct Data;
-  /// No other data has had it in this worker.
-  using Key = std::pair<Form, std::uint64_t>;
+
+  /// Of an operator or of entries.
+  struct FlatHash {
+    std::uint64_t version = 0, hash = 0;
+  };
+  /// All workers have one for the same arrays. It is empty on those that could not afford it.
   struct Seal {
-    std::uint64_t hash = 0, bytes = 0;
+    Instance* instance = nullptr;
+    std::uint64_t version = 0;
+    bool is_made = false;
+    std::uint64_t version_of_elements = 0;
+    std::optional<HashedBlocks> elements;
+    std::optional<FlatHash> entries, matrix;
     Seconds cost{};  // The least so far, since other programs may have interrupted the rest.
+  };
+  /// The versions that one of the plan's arrays has had at the ends of iterations.
+  struct History {
+    std::uint64_t version = 0;
+    std::int64_t age = 0, last_life = 0, seen_at = -1;  // In iterations.
+    bool is_first = true;
+    /// When the latest lasting version was first noticed, and the one before it.
+    Clock::time_point noticed_at, last_noticed_at;
   };
   /// What has left this worker since the last check.
   struct Unchecked {
     std::int64_t iteration = 0, first_line = 0;
     std::vector<std::string> files;  // The first few.
-    bool has_more_files = false, has_save = false;
+    bool has_more_files = false;
   };
 
   bool is_member() const;
-  std::vector<Data> all_data() const;
-  Seal hash(const Data& data) const;
-  void verify(const Data& data, Seal& seal) const;
-  /// Seals what seems to last, and drops the seals of what is no longer needed.
-  void renew(const plan::Iteration* iteration);
-  void pace(bool has_new_seals);
+  void throw_if_broken() const {
+    if (broken_) throw *broken_;
+  }
+  void look_at(const plan::Iteration& iteration);
+  void consider(Instance& instance, History& history, bool is_rebuilt);
+  Seal& seal_for(Instance& instance);
+  void complete(Seal& seal);
+  void verify(Seal& seal);
+  void unseal(Instance& instance);
+  std::uint64_t hash_entries(const Instance& instance) const;
+  std::uint64_t hash_operator(const sparse::Operator& matrix) const;
+
+  void tick();
+  void pace();
   Seconds cost() const;
-  void check_if_unsaved(const plan::Iteration* iteration);
   void pass_outside_loops();
-  void vouch();
   bool has_unchecked_lines() const;
   std::string describe_outputs() const;
 
   Worker& worker_;
-  std::vector<bool> is_in_loop_;  // By step.
-  std::map<Key, Seal> seals_;
-  std::set<Key> seen_;  // At the last renewal.
+  std::vector<bool> is_in_loop_;         // By step.
+  std::vector<History> histories_;       // By ArrayId.
+  std::map<std::uint64_t, Seal> seals_;  // By serial.
+  std::optional<BrokenSeal> broken_;
   Unchecked unchecked_;
-  bool awaits_members_ = false, may_be_checking_ = false;
+  bool awaits_members_ = false, may_be_checking_ = false, has_new_seals_ = false;
   Clock::time_point checked_at_ = Clock::now();
 
-  /// A tick is the end of an iteration or a member, or a save. These are the same on all workers.
-  std::int64_t ticks_ = 0, ticks_in_loop_ = 0, due_ = 0, stride_ = 0, renewals_ = 0;
+  /// A tick is the end of an iteration or a member. These are the same on all workers.
+  std::int64_t ticks_ = 0, ticks_in_loop_ = 0, due_ = 0, stride_ = 0, paced_checks_ = 0;
   std::int64_t ticks_when_paced_ = 0;
   Clock::time_point paced_at_ = Clock::now();
 };

@@ -35,6 +35,10 @@ std::uint64_t first_key_of(const Instance& instance) {
   return (instance.serial + 1) * kKeysOfAnArray;
 }
 
+Instance& instance_with(Worker& worker, std::uint64_t first_key) {
+  return *worker.instances.all().at(first_key / kKeysOfAnArray - 1);
+}
+
 /// A value that is plain bytes, for cereal.
 template <class Value>
 struct Plain {
@@ -244,20 +248,33 @@ void add_waiting(job::Snapshot& snapshot, const Instance& instance,
          [&waiting, tile](const ByteSink& sink) { waiting.write_image(tile, sink); }});
 }
 
+/// Copying an array into a save is a reading of it, which the check must cover (seals.h).
+void add_as_reads(job::Snapshot& snapshot, Instance& instance, const std::function<void()>& add) {
+  std::vector<std::size_t> firsts;
+  for (const job::Snapshot::Image& image : snapshot.images) firsts.push_back(image.pieces.size());
+  add();
+  if (!instance.is_sealed) return;
+  for (auto first = firsts.begin(); job::Snapshot::Image & image : snapshot.images)
+    for (job::Snapshot::Piece& piece : std::span(image.pieces).subspan(*first++))
+      piece.write_to = [&instance, write = std::move(piece.write_to)](const ByteSink& sink) {
+        instance.reads.add_all();
+        write(sink);
+      };
+}
+
 void add_values(job::Snapshot& snapshot, Worker& worker, const SavedInstance& saved) {
   Instance& instance = *worker.instances.all().at(saved.serial);
-  if (saved.values == SavedInstance::Values::dense) {
-    if (saved.file)
-      add_elements(snapshot, instance);
-    else
-      add_tiles(snapshot, first_key_of(instance), *instance.dense);
-  }
-  if (saved.placed)
-    add_operator(snapshot, instance, *worker.products.operator_of(instance),
-                 saved.need_of_operator());
-  if (!saved.is_sorted) return;
-  add_entries(snapshot, instance, *instance.sparse->sorted_form(), saved.need_of_entries());
-  if (const auto& waiting = instance.sparse->waiting()) add_waiting(snapshot, instance, *waiting);
+  const bool is_dense = saved.values == SavedInstance::Values::dense;
+  if (is_dense && saved.file) add_elements(snapshot, instance);
+  add_as_reads(snapshot, instance, [&] {
+    if (is_dense && !saved.file) add_tiles(snapshot, first_key_of(instance), *instance.dense);
+    if (saved.placed)
+      add_operator(snapshot, instance, *worker.products.operator_of(instance),
+                   saved.need_of_operator());
+    if (!saved.is_sorted) return;
+    add_entries(snapshot, instance, *instance.sparse->sorted_form(), saved.need_of_entries());
+    if (const auto& waiting = instance.sparse->waiting()) add_waiting(snapshot, instance, *waiting);
+  });
 }
 
 Bytes read_piece(const job::SavedImage& image, std::uint64_t key) {
@@ -507,7 +524,9 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
     for (job::Snapshot::Image& image : snapshot.images)
       std::erase_if(image.pieces, [](const auto& piece) { return job::is_optional(piece.key); });
   const SavedArrays arrays = predictable_arrays(worker, instances);
-  for (job::Snapshot::Image& image : snapshot.images) worker.predictor.shorten(image, arrays);
+  for (job::Snapshot::Image& image : snapshot.images)
+    for (const std::uint64_t key : worker.predictor.shorten(image, arrays))
+      instance_with(worker, key).reads.add_all();
   if (worker.team.rank() == 0) add_writes(snapshot.images.front(), worker.written);
   worker.loops.add_to(snapshot);
   return snapshot;

@@ -51,6 +51,7 @@ void Sweeper::run_instead(const std::function<void(const Binding&)>& work,
 
   Binding& binding = current_binding();
   binding.update(arrays_, values_);
+  note_uses(binding);
   binding.open(arrays_);
   work(binding);
   for (std::uint32_t stage = 0; stage < sweep_.stages.size(); ++stage) {
@@ -67,16 +68,25 @@ void Sweeper::run_instead(const std::function<void(const Binding&)>& work,
   has_run_ = true;
 }
 
+void Sweeper::note_uses(const Binding& binding) {
+  for (std::uint32_t i = 0; i < sweep_.operands.size(); ++i) {
+    const plan::Operand& operand = sweep_.operands[i];
+    Instance& array = *arrays_[i];
+    if (operand.writes) worker_.instances.before_change(array);
+    if (!array.reads.is_all()) add_reads(array, operand, binding.indices(i), binding.region());
+  }
+}
+
 void Sweeper::find_arrays() {
   // Whether a search gives up rests on which arrays are expanded. So a copy that an earlier
   // statement has left, and that a resumed job would lack, must not count.
   if (may_give_up_search())
     for (std::size_t i = 0; i < names_.size(); ++i) {
-      arrays_[i] = &worker_.instances[names_[i]];
+      arrays_[i] = &worker_.instances.declared(names_[i]);
       if (arrays_[i]->is_sparse() && is_better_expanded(i)) Instances::drop_copy(*arrays_[i]);
     }
   for (std::size_t i = 0; i < names_.size(); ++i) {
-    arrays_[i] = &worker_.instances[names_[i]];
+    arrays_[i] = &worker_.instances.declared(names_[i]);
     if (i < sweep_.operands.size() && !sweep_.operands[i].anywhere.empty())
       worker_.instances.check_table(*arrays_[i], sweep_.operands[i]);
     if (arrays_[i]->dense || !arrays_[i]->sparse || !is_better_expanded(i))

@@ -25,6 +25,8 @@ class Sweeper {
 
  private:
   void find_arrays();
+  /// For the seals.
+  void note_uses(const Binding& binding);
   bool may_give_up_search() const;
   /// Whether one of the `names_` can do without a dense copy of its sparse array, and gains by it.
   bool is_better_expanded(std::size_t access);

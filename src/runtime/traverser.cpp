@@ -364,6 +364,7 @@ void Traverser::deliver() {
 void Traverser::store() {
   Instance& target = worker_.instances[step_.result.access->array];
   const Type& element = worker_.plan.arrays[step_.result.access->array].element;
+  worker_.instances.before_change(target);
   // An entry's new value needs no other entry's old one, except through a copy. So if the keys can
   // stay, the values are overwritten where they lie.
   const bool keys_stay = target.is_sparse() && target.sparse->sparsity() == array_->sparsity();

@@ -1,6 +1,5 @@
 """A bit that flips in data that does not change never gives a wrong answer with status 0."""
 
-import json
 import re
 import signal
 
@@ -15,6 +14,7 @@ MARK = 0.7071234567891
 # At the step `when` it halves each MARK in the worker's memory that another follows, unless the worker has resumed from a save.
 FLIPPER = r"""
 #include <fcntl.h>
+#include <signal.h>
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
@@ -32,17 +32,23 @@ long flip(long step, long when) {
       for (long i = 0; i + 1 < got / 8; ++i)
         if (words[i] == BITSul && words[i + 1] == BITSul) pwrite(memory, &(unsigned long){BITSul ^ 1ul << 52}, 8, at + 8 * i);
   }
+  if (access("HERE/once", F_OK) == 0) unlink("HERE/faulty");
   return fclose(maps) + close(memory);
 }
-long linger(long step) {
-  if (step <= 1560 || access("HERE/faulty", F_OK) != 0) return 0;
+long linger(long step, long when) {
+  if (step < when || access("HERE/faulty", F_OK) != 0) return 0;
   close(creat("HERE/lingering", 0600));
+  while (access("HERE/signalled", F_OK) != 0) usleep(1000);
   return usleep(100000);
+}
+long crash(long step, long when) {
+  return step == when && unlink("HERE/crashes") == 0 ? raise(SIGKILL) : 0;
 }
 """.replace("BITS", hex(np.float64(MARK).view(np.uint64)))
 OPENING = """
 extern fn flip(step: int, when: int) -> int from "FLIPPER"
-extern fn linger(step: int) -> int from "FLIPPER"
+extern fn linger(step: int, when: int) -> int from "FLIPPER"
+extern fn crash(step: int, when: int) -> int from "FLIPPER"
 param when = 300
 region Line = [0..1000]
 var m: [Line] f64 = 1
@@ -94,7 +100,7 @@ def test_a_flip_in_the_last_iteration_is_found_before_any_result_appears(tessel,
 
 
 @pytest.mark.parametrize("data", DATA)
-def test_a_job_whose_saves_are_checked_goes_back_to_the_last_one(tessel, data):
+def test_a_job_goes_back_to_its_last_save(tessel, data):
     trial = Trial(tessel, loop(data))
     trial.run(*MACHINES)
     assert files_in(tessel.directory / "out") == files_in(tessel.directory / "right")
@@ -123,35 +129,108 @@ def test_a_failed_assertion_is_not_blamed_on_the_program(tessel):
     assert "`b` was damaged" in trial.run(status=75).stderr
 
 
-def assert_ends_for_good(trial, *options):
-    first = trial.run(*options, "--job", "job", status=74)
-    assert "`b` was damaged in the memory of machine" in first.stderr and "another --job" in first.stderr
-    assert json.loads(trial.tessel("status", "job", "--json").stdout)["state"] == "damaged"
-    trial.faulty.unlink()
-    for more in [], ["--accept-older"]:
-        assert "`b` was damaged" in trial.run(*options, "--job", "job", *more, status=74).stderr
-    assert "m.npy" not in trial.outputs()
-    return first.stderr
+def assert_recovers(trial, flipped, first_use):
+    """From a save that the damage has not reached."""
+    trial.run(*MACHINES)
+    assert trial.outputs() == trial.outputs("right")
+    events = trial.tessel.directory / "events"
+    assert "`b` was damaged" in events_in(events, "failed")[0]["what"]
+    assert flipped - 50 <= events_in(events, "resumed")[0]["iteration"] <= first_use
 
 
-def test_a_job_never_goes_on_from_a_save_that_was_not_checked(tessel):
-    """Its table takes far longer to hash than the iterations between two saves."""
+def beside_a_large_table(tessel, more):
+    """That takes far longer to hash than the iterations between two saves."""
     np.save(tessel.directory / "table.npy", np.ones(30_000_000))
-    more = 'm += table[k]\n if k == 1499 { write m to "early.npy" }'
-    text = "input table: [0..?] f64\n" + loop(more=more, steps=1700)
-    assert "early.npy" in assert_ends_for_good(Trial(tessel, text, "--set", "when=1499"), *MACHINES)
+    text = "input table: [0..?] f64\n" + loop(more="m += table[k]\n" + more, steps=1700)
+    return Trial(tessel, text, "--set", "when=1499")
+
+
+def test_no_save_or_file_rests_on_a_flip_however_much_data_there_is(tessel):
+    assert_recovers(beside_a_large_table(tessel, 'if k == 1499 { write m to "early.npy" }'), 1499, 1499)
+
+
+def test_a_crash_after_a_flip_does_not_resume_from_the_damage(tessel):
+    """A save lies between the two, and the workers that could tell are gone afterwards."""
+    trial = beside_a_large_table(tessel, "assert crash(k, when + 52) == 0")
+    tessel.write("", "crashes")
+    assert_recovers(trial, 1499, 1499)
+    assert not (tessel.directory / "crashes").exists()
+
+
+def test_lines_that_a_replay_contradicts_are_named(tessel):
+    """The workers are lost before they can check."""
+    more = 'print "{sum(m)}"\n assert linger(k, when + 1) == 0\n assert crash(k, when + 1) == 0'
+    trial = Trial(tessel, loop(more=more, steps=3), "--set", "when=1")
+    tessel.write("", "crashes")
+    job = tessel.start(*trial.command, "--output", "out", *MACHINES)
+    wait_until(lambda: job.stdout.count("\n") == 3, "the wrong lines")
+    trial.faulty.unlink()
+    tessel.write("", "signalled")
+    result = job.wait()
+    assert trial.outputs() == trial.outputs("right")
+    assert "printed lines 2 to 3 may be wrong" in result.stderr
+    assert f"A replay gives the first as: {trial.printed.splitlines()[1]}" in result.stderr
 
 
 def test_a_stop_checks_its_last_save(tessel):
-    """The workers that could tell are gone afterwards."""
-    np.save(tessel.directory / "table.npy", np.ones(30_000_000))
-    text = "input table: [0..?] f64\n" + loop(more="m += table[k]\n assert linger(k) == 0", steps=1700)
-    trial = Trial(tessel, text, "--set", "when=1499")
+    """No save comes between the flip and the signal."""
+    trial = beside_a_large_table(tessel, "assert linger(k, when) == 0")
     job = tessel.start(*trial.command, "--output", "out", *MACHINES, "--job", "job")
-    # Now and then a regular check comes first, and ends the job in the same way.
-    wait_until(lambda: (tessel.directory / "lingering").exists() or job.process.poll() is not None, "the flip")
+    wait_until((tessel.directory / "lingering").exists, "the flip")
     job.process.send_signal(signal.SIGUSR1)
-    assert "`b` was damaged" in job.wait(status=74).stderr
+    tessel.write("", "signalled")
+    assert "`b` was damaged" in job.wait(status=75).stderr
+    trial.faulty.unlink()
+    trial.run(*MACHINES, "--job", "job")
+    assert trial.outputs() == trial.outputs("right")
+
+
+# The marks are at 700 to 703. A declaration of `b`, a statement, and the first step at which that reads a mark.
+WALKS = {
+    "forward": ("input b: [Line] f64", "m += b[k + 400]", 300),
+    "backward": ("input b: [Line] f64", "m += b[999 - k]", 296),
+    "with a stride": ("input b: [Line] f64", "m += b[2 * k]", 350),
+    "around the border": ("input b: [Line] f64 border wrap", "m += b[-k]", 297),
+    "by subscripts from an array": ("input b: [Line] f64\nvar at: [Line] int", "at = k + 400\n[i in Line] m += b[at[i]]", 300),
+    "a column at a time": (
+        "input c: [Line] f64\nvar b: [0..3, Line] f64\n[(j, i) in [0..3, Line]] b = c[999 - i] + sin(j)",
+        "[i in 0..3] m[i] += b[i, k]",
+        296,
+    ),
+}
+
+
+@pytest.mark.parametrize("walk", WALKS)
+def test_the_save_after_a_damaged_part_is_read_waits_for_its_check(tessel, walk):
+    tessel.environment["TESSEL_LOW_THRESHOLDS"] = "1"  # So that blocks are small.
+    declaration, statement, first_use = WALKS[walk]
+    text = f"{declaration}\niterate k in 0..490 {{\n assert flip(k, when) == 0\n {statement}\n}}\n"
+    assert_recovers(Trial(tessel, text, "--set", "when=200"), 200, first_use)
+
+
+# Where `b` is declared. So it is overwritten, or released.
+REBUILT = {"before the loops": ("var b: [Line] f64", ""), "in the outer loop": ("", "var b: [Line] f64")}
+
+
+@pytest.mark.parametrize("when", [3, 29, 122, 149])
+@pytest.mark.parametrize("place", REBUILT)
+def test_weights_that_an_outer_loop_rebuilds_are_checked(tessel, place, when):
+    before, inside = REBUILT[place]
+    text = f"""{before}
+    for pass in 0..8 {{
+      {inside}
+      [i in Line] b = if i div 4 == 175 then {MARK} else sin(m)
+      iterate k in 0..30 {{
+        assert flip(30 * pass + k, when) == 0
+        for j in 0..20 {{ m = sin(m) + b }}
+      }}
+    }}
+    """
+    trial = Trial(tessel, text, "--set", f"when={when}")
+    assert "`b` was damaged" in trial.run(status=75).stderr
+    assert not trial.outputs()
+    trial.run(*MACHINES)
+    assert trial.outputs() == trial.outputs("right")
 
 
 MEMBERS = """input b: [Line] f64
@@ -166,4 +245,7 @@ def test_the_copies_that_members_read_are_checked(tessel):
     trial = Trial(tessel, MEMBERS, marks=[499, 500])  # Only a whole copy has these side by side.
     assert "`b` was damaged" in trial.run(status=75).stderr
     assert not trial.outputs()
-    assert_ends_for_good(trial, *MACHINES)
+    tessel.write("", "once")
+    trial.run(*MACHINES)
+    assert trial.outputs() == trial.outputs("right")
+    assert "`b` was damaged" in events_in(tessel.directory / "events", "failed")[0]["what"]

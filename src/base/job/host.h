@@ -170,9 +170,6 @@ class Host {
                             const std::function<void()>& /*progress*/) {}
   /// Whether a save has waited too long for the end of an iteration. Only rank 0's answer counts.
   virtual bool is_save_overdue() const { return false; }
-  /// Whether the snapshot that is being taken needs a `confirm`, whatever that costs. It is the
-  /// same on all workers.
-  virtual bool must_check_save() const { return !saves(); }
 
   /// The last save that this worker has heard of, if the job waits for its saves.
   virtual std::optional<Point> last_saved() const { return std::nullopt; }

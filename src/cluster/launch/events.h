@@ -16,8 +16,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(JobState, {{JobState::starting, "starting"},
                                         {JobState::ending, "ending"},
                                         {JobState::finished, "finished"},
                                         {JobState::stopped, "stopped"},
-                                        {JobState::failed, "failed"},
-                                        {JobState::damaged, "damaged"}})
+                                        {JobState::failed, "failed"}})
 
 }  // namespace tessel::protocol
 

@@ -19,7 +19,6 @@ constexpr std::chrono::milliseconds kStatePeriod{200};
 
 JobState state_after(const Outcome& outcome, bool saves) {
   if (outcome.status == ExitStatus::done) return JobState::finished;
-  if (outcome.status == ExitStatus::damaged) return JobState::damaged;
   if (outcome.stopped) return JobState::stopped;
   return outcome.status == ExitStatus::try_later && saves ? JobState::paused : JobState::failed;
 }
@@ -227,9 +226,8 @@ void LedgerWriter::add_end(const Outcome& outcome, Durability durability) const 
       book.add(request_.run, *lasting, durability);
   }
   if (outcome.status != ExitStatus::done) {
-    const bool stays_finished = was_finished_ && outcome.status != ExitStatus::damaged;
     const JobState state =
-        stays_finished ? JobState::finished : state_after(outcome, request_.saves());
+        was_finished_ ? JobState::finished : state_after(outcome, request_.saves());
     return book.add(request_.run,
                     life::Ended{begun_.turn, state, state_.iteration, state_.at_stake}, durability,
                     outcome.message);

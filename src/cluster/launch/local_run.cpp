@@ -313,7 +313,6 @@ class LocalRun {
     using Kind = protocol::Fault::Kind;
     if (outcome_ && outcome_->status != ExitStatus::done) return;
     if (failed.kind == Kind::mistake) return end({ExitStatus::mistake, failed.text});
-    if (failed.kind == Kind::damage) return end({ExitStatus::damaged, failed.text});
     failure_ = failed.text;
     if (failed.kind == Kind::bug) {
       return end({ExitStatus::bug,

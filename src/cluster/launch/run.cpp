@@ -239,8 +239,6 @@ class Visit {
 
   /// Makes the directory ready for a new keeper, unless the command ends here.
   std::optional<Outcome> prepare(std::optional<Json>& earlier) {
-    if (const auto last = ledger_.state(); last && last->state == JobState::damaged)
-      return Outcome{ExitStatus::damaged, last->reason};
     const bool saves = earlier && earlier->value("checkpoints", false);
     if (saves && !await_network(request_, ledger_)) {
       return Outcome{ExitStatus::try_later,
@@ -414,7 +412,7 @@ Outcome run_in_new_directory(Request& request) {
                      known_places(request));
     std::error_code ignored;
     fs::remove_all(directory, ignored);
-  } else if (outcome.status != ExitStatus::damaged && (!is_done || request.saves())) {
+  } else if (!is_done || request.saves()) {
     if (outcome.message.ends_with('\n')) outcome.message.pop_back();
     outcome.message += fmt::format("\nTo resume, add: --job {}", directory);
   }

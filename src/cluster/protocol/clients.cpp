@@ -1,5 +1,7 @@
 #include "cluster/protocol/clients.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "cluster/protocol/timing.h"
@@ -97,9 +99,24 @@ void Clients::print(PrintedLines lines) {
     logged_ = std::max(logged_, next);
     broadcast(PrintedLines{first_line_});  // Shows the gap to a client with an old log.
   }
+  compare_with_kept(lines);
   for (std::size_t i = next - lines.first; i < lines.lines.size(); ++i)
     bytes_ += kept_bytes(lines_.emplace_back(std::move(lines.lines[i])));
   for (const auto& [client, silence] : silences_) send_lines(client, next);
+}
+
+/// A replay repeats every line, unless a bit had flipped and the workers were lost before their
+/// next check (runtime/seals.h).
+void Clients::compare_with_kept(const PrintedLines& replayed) {
+  const std::int64_t end = std::min(printed_lines(), replayed.first + std::ssize(replayed.lines));
+  for (std::int64_t number = std::max(first_line_, replayed.first); number < end; ++number) {
+    const std::string& line = replayed.lines[number - replayed.first];
+    if (line == lines_[number - first_line_] || std::exchange(has_doubted_lines_, true)) continue;
+    tell({Event::Kind::notice, saved(),
+          fmt::format("printed lines {} to {} may be wrong, and some machine's memory faulty. A "
+                      "replay gives the first as: {}",
+                      number + 1, printed_lines(), line)});
+  }
 }
 
 PrintedLines Clients::unlogged_lines() const {

@@ -54,6 +54,7 @@ class Clients {
   PrintedLines unlogged_lines() const;
 
  private:
+  void compare_with_kept(const PrintedLines& replayed);
   std::vector<job::Output> outputs() const;
   void tell_held();
   void forget_lines(std::int64_t logged);
@@ -79,6 +80,7 @@ class Clients {
   job::Point released_;
   std::optional<job::HeldWrites> coming_held_, held_;
   job::Changes changes_;
+  bool has_doubted_lines_ = false;
 };
 
 }  // namespace tessel::protocol

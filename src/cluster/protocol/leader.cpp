@@ -118,8 +118,7 @@ void Leader::introduce(std::vector<WorkerContact> workers) {
 void Leader::commit(job::Point point) {
   // After an interim save, the iteration at which the workers would rest may be hours away.
   const bool may_be_passed = point < gate_.limit && point != saved_ && point.interim == 0;
-  // Once the workers are gone, nobody could tell that it rests on damage in their memory.
-  last_commit_ = stopping_for_ && !(wants_rest_ && may_be_passed) && !pace_.is_unchecked;
+  last_commit_ = stopping_for_ && !(wants_rest_ && may_be_passed);
   // If failures come faster than the archive is written, each epoch must still get further.
   const bool is_due =
       archiving_.age >= job_.archive_period_s * ticks::second && point > origin().point();
@@ -148,11 +147,10 @@ void Leader::release(const Report& recorded) {
   if (is_due || saved_->iteration > gate_.saved) since_announcement_ = 0;
   note_archived();
   stopped_ = last_commit_;
-  at_rest_ = wants_rest_ && !stopping_for_ && *saved_ >= gate_.limit && !pace_.is_unchecked;
+  at_rest_ = wants_rest_ && !stopping_for_ && *saved_ >= gate_.limit;
   if (stopped_ || at_rest_) return;
   gate_ = pacer_.next_gate(gate_, saved_->iteration, pace_, double(now_) / ticks::second);
   gate_.saved_interim = saved_->interim;
-  gate_.must_check = stopping_for_ || wants_rest_ || now_ < checks_until_;
   if (wants_rest_) gate_.limit = gate_.next_save;
   since_save_ = 0;
   hastened_ = false;
@@ -196,11 +194,6 @@ void Leader::urge_if_overdue() {
   if (++*since_retime_ < std::max<std::int64_t>(patience, ticks::second)) return;
   gate_.is_overdue = true;
   order(Retime{gate_.next_save, gate_.limit, true});
-}
-
-bool Leader::has_checked_save() {
-  if (pace_.is_unchecked) checks_until_ = now_ + 3 * ticks::second;
-  return !pace_.is_unchecked;
 }
 
 void Leader::bring_to_rest() {

@@ -41,9 +41,6 @@ class Leader {
   void bring_to_rest();
   /// Makes one more save if the workers come to it, archives the latest, and then is `stopped`.
   void stop();
-  /// For a restart that can wait. If the last save was not checked, those of the next few seconds
-  /// will be, so ask again.
-  bool has_checked_save();
   /// The machines are about to be taken away, so a stop waits less for the workers.
   void hurry() { stop_patience_ = ticks::hurried; }
   /// Tells clients that the workers are computing, unless they have been told.
@@ -111,7 +108,6 @@ class Leader {
   int last_save_stuck_for_ = 0, stop_patience_ = ticks::longest_last_save;
   std::optional<Needs> needs_;
   bool last_commit_ = false;
-  std::int64_t checks_until_ = 0;  // In ticks.
   /// The checkpoint that is being copied to the archive. Later ones may be saved meanwhile.
   struct Archival {
     job::Point point;

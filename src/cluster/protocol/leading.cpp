@@ -258,7 +258,6 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
     return fail_if_crashed(phase);
   }
   if (phase.crash && fault.kind == Fault::Kind::trouble) return;  // That is its echo.
-  if (fault.kind == Fault::Kind::damage) return finish({ExitStatus::damaged, fault.text});
   if (fault.kind == Fault::Kind::mistake || fault.kind == Fault::Kind::refusal) {
     bool mistake = fault.kind == Fault::Kind::mistake;
     return finish({mistake ? ExitStatus::mistake : ExitStatus::try_later, fault.text});

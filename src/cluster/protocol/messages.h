@@ -296,7 +296,6 @@ struct Fault {
     disk,         // The store cannot be written. The workers live until the coordinator ends them.
     unreachable,  // `other` does not answer.
     unreadable,   // Every copy of some tile is damaged.
-    damage,       // Data was damaged in a worker's memory, and the last save may rest on that.
   };
   Epoch epoch;
   Kind kind = Kind::trouble;

@@ -63,7 +63,7 @@ void Coordinator::admit_newcomers(Leading& phase) {
     phase.reseating->last_save = saved;
     phase.leader.hasten();
   }
-  if (saved == phase.reseating->last_save || !phase.leader.has_checked_save()) return;
+  if (saved == phase.reseating->last_save) return;
 
   clients_.tell(
       {Event::Kind::notice, saved.iteration,

@@ -8,7 +8,6 @@
 namespace tessel::protocol {
 
 void Pace::merge(const Pace& other) {
-  is_unchecked |= other.is_unchecked;
   for (auto field : {&Pace::iteration_s, &Pace::save_s, &Pace::held_s, &Pace::staging_s,
                      &Pace::alone_s, &Pace::beside_s, &Pace::share_at_pass_end})
     this->*field = std::max(this->*field, other.*field);

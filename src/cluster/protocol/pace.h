@@ -22,9 +22,8 @@ struct Pace {
   /// A save at the end of an outer loop's pass may be much smaller. See job::Passes.
   std::int64_t into_pass = 0, pass_length = 0;  // In iterations, at the snapshot.
   double share_at_pass_end = 0;                 // Of the bytes of a save elsewhere.
-  bool is_unchecked = false;  // The workers have not checked their memory for this save.
   TESSEL_FIELDS(iteration_s, save_s, held_s, staging_s, alone_s, beside_s, into_pass, pass_length,
-                share_at_pass_end, is_unchecked)
+                share_at_pass_end)
 
   /// Takes the worse of each.
   void merge(const Pace& other);

@@ -37,12 +37,11 @@ struct Gate {
   bool closed = false;             // While the next save is being named anew.
   std::int64_t saved_interim = 0;  // As in job::Point.
   bool is_overdue = false;
-  bool must_check = false;  // The workers will end after the next save. See runtime/seals.h.
 
   job::Point saved_point() const { return {saved, saved_interim}; }
   /// Whether a worker that has completed `iteration` may not begin another.
   bool holds(std::int64_t iteration) const;
-  TESSEL_FIELDS(saved, next_save, limit, closed, saved_interim, is_overdue, must_check)
+  TESSEL_FIELDS(saved, next_save, limit, closed, saved_interim, is_overdue)
 };
 
 /// Chooses how many iterations lie between one checkpoint and the next, from what saves cost.

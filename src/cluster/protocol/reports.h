@@ -117,7 +117,6 @@ enum class JobState : std::uint8_t {
   finished,
   stopped,
   failed,
-  damaged,  // Its checkpoint may rest on faulty memory, so it never goes on.
 };
 
 /// Some consecutive workers have been on one line of the program for a while.

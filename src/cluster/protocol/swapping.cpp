@@ -233,7 +233,6 @@ bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, doub
       phase.leader.hasten();
     return false;
   }
-  if (!phase.leader.has_checked_save()) return false;
 
   clients_.tell(
       {Event::Kind::notice, iteration_,

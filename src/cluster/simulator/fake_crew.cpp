@@ -285,9 +285,6 @@ void FakeCrew::store(TileRun tiles, const Image& image) {
       pace.staging_s = iteration_s * workshop_.clock.below(99);
       pace.held_s = std::min(pace.save_s, 2 * pace.staging_s);
     }
-    pace.is_unchecked = workshop_.checked_saves && !epoch_->gate.must_check;
-    if (workshop_.checked_saves && epoch_->gate.must_check)
-      workshop_.checked_saves->insert(checkpoint.iteration);
     member_->copy_synced(tiles, checkpoint.point(), pace);
   });
 }

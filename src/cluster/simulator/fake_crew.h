@@ -23,8 +23,6 @@ struct Workshop {
   std::set<int> small;                      // Hosts that say that they lack the room for a share.
   std::set<int> unable;                     // Hosts whose workers cannot load, as without an input.
   bool makes_interim_saves = false;
-  /// If there is this, workers check their memory only when they must, and note the iteration.
-  std::optional<std::set<std::int64_t>> checked_saves;
   bool has_wild_pace = false;   // Saves are said to cost anything, so that all intervals are tried.
   std::set<int> sick;           // Hosts whose workers crash soon after they start.
   std::set<int> stuttering;     // Hosts that stand still most of the time.

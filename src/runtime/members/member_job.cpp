@@ -162,6 +162,7 @@ void MemberJob::run(const Task& task) {
     for (bool resumes = bool(task.state);; resumes = false) {
       if (!resumes) begin_member(task);
       engine_->files.begin_member(done.end);
+      engine_->worker.seals.begin_member();
       pauses_.begin_member();
       limit_ = 0;
       digest_ = {};
@@ -183,7 +184,7 @@ void MemberJob::run(const Task& task) {
 void MemberJob::check_seals() {
   if (!engine_ || failure_) return;
   engine_->worker.loops.check_seals();
-  engine_->worker.seals.check();
+  engine_->worker.seals.check_all();
 }
 
 void MemberJob::fail(const UserError& error) {
@@ -303,7 +304,13 @@ bool MemberJob::end_member() {
          Clock::now() - began_ < kLongestBatch;
 }
 
+/// What leaves this thread may go into the next save.
+void MemberJob::check_before_a_save() {
+  if (setting_.takes_snapshots && engine_ && !failure_) engine_->worker.seals.check_reads();
+}
+
 void MemberJob::hand_over(bool ends_task) {
+  check_before_a_save();
   for (Event& event : contribution_.report.events)
     if (auto* write = std::get_if<Wrote>(&event))
       contribution_.parcels[0].files.push_back(std::exchange(write->values.bytes, {}));
@@ -353,6 +360,7 @@ std::optional<job::Point> MemberJob::last_saved() const {
 void MemberJob::pause(job::Point point, const job::Snapshot& state, Urgency urgency) {
   pauses_.set_bytes(bytes_of_state(state));
   last_copy_ = std::make_shared<const TileStates>(copy_state(state));
+  check_before_a_save();
   Paused paused{contribution_.report.batch.end, point, last_copy_, urgency == Urgency::wants_save};
   paused.inputs = std::exchange(digest_.since_last_copy, {});
   if (contribution_.report.batch.size() > 0) hand_over(/*ends_task=*/false);

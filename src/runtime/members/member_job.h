@@ -82,6 +82,7 @@ class MemberJob final : job::Host {
   void begin_member(const Task& task);
   /// Returns whether another member may join the contribution.
   bool end_member();
+  void check_before_a_save();
   void hand_over(bool ends_task);
   enum class Urgency { can_wait, wants_save };
   void pause(job::Point point, const job::Snapshot& state, Urgency urgency);

@@ -23,7 +23,7 @@ constexpr char kExamples[] = R"(Examples:
   tessel explain solver.tsl
 
 `tessel COMMAND --help` tells more. Exit status: 0 done; 1 a mistake in the program, its inputs or
-the options; 75 stopped, refused or paused for too long; 74 faulty memory; 70 a bug in Tessel.)";
+the options; 75 stopped, refused or paused for too long; 70 a bug in Tessel.)";
 
 constexpr char kRunExamples[] = R"(Examples:
   tessel run solver.tsl -n 8 --input data --params data/params.json --output results

@@ -39,19 +39,6 @@ TEST(Stragglers, AnyWorkingMachineIsNamedAndReplacedWithoutAFailure) {
   }
 }
 
-TEST(Stragglers, ASwapWaitsForASaveThatWasChecked) {
-  for (int seed = 0; seed < 4; ++seed) {
-    SCOPED_TRACE(seed);
-    Rehearsal job(4, 1, "", seed);
-    const auto& checked = job.cluster.workshop.checked_saves.emplace();
-    ASSERT_TRUE(job.await(Kind::saved));
-    job.cluster.slow_down(job.cluster.holders()[seed], Resource::disk);
-    ASSERT_TRUE(job.await(Kind::resumed));
-    ASSERT_FALSE(checked.empty());
-    EXPECT_GE(*checked.rbegin(), job.cluster.last[Kind::resumed].iteration);
-  }
-}
-
 TEST(Stragglers, AJobThatHasNotSavedYetDoesSoBeforeASwap) {
   for (int seed = 0; seed < 8; ++seed) {
     SCOPED_TRACE(seed);

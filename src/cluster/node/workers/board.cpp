@@ -61,7 +61,7 @@ struct alignas(64) Board::Notices {
   std::atomic<std::int64_t> next_save, limit, gate_ns, logged_lines;
   std::atomic<std::uint64_t> reception;  // Its offset in the file, where its length comes first.
   std::atomic<std::uint32_t> posts;
-  std::atomic<bool> pinned, gate_closed, is_overdue, must_check, lanes_closed, copy_is_ready;
+  std::atomic<bool> pinned, gate_closed, is_overdue, lanes_closed, copy_is_ready;
 };
 
 /// Where a rank's address is in the file. The offset is 0 until it is there.
@@ -113,7 +113,6 @@ void Board::post_gate(const protocol::Gate& gate) {
   if (!notices().gate_closed || gate.saved_point().word() != notices().saved)
     notices().gate_ns = now_ns();
   notices().is_overdue = gate.is_overdue;
-  notices().must_check = gate.must_check;
   notices().next_save = gate.next_save;
   notices().saved = gate.saved_point().word();
   notices().limit = gate.limit;
@@ -125,8 +124,7 @@ protocol::Gate Board::gate() const {
   const bool closed = notices().gate_closed;
   const std::int64_t limit = notices().limit;
   const auto saved = job::Point::from_word(notices().saved);
-  return {saved.iteration,      notices().next_save, limit, closed, saved.interim,
-          notices().is_overdue, notices().must_check};
+  return {saved.iteration, notices().next_save, limit, closed, saved.interim, notices().is_overdue};
 }
 
 // As in Dekker's algorithm: a worker posts its iteration and then looks at the gate, and this

@@ -219,7 +219,6 @@ void WorkerHost::stage(job::Point point, const std::function<job::Snapshot()>& s
                        seconds(board_.gate_posted()) - snapshot_s_);
   snapshot_s_ = seconds();
   job::Snapshot state = snapshot();
-  is_unchecked_ = !state.confirm;
   tell_held_writes(point);
   if (rank_ == 0) unlogged_lines_.add_to(state.images.front(), board_.logged_lines());
   staging_ = {point.iteration, point.iteration - state.passes.last_end, state.passes.last_length, 0,
@@ -250,7 +249,6 @@ void WorkerHost::post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf)
     staging_->has_extras = optional_bytes_ > 0;
     if (parcel.tiles > 0) pace = meter_.end_staging(*staging_, seconds());
   }
-  pace.is_unchecked = is_unchecked_;
   if (parcel.tiles > 0)
     vitals_.peak_memory_bytes = runtime::peak_memory_bytes() + stager_.memory_to_come();
   board_.post_parcel(index_, {std::move(parcel), shelf, pace});

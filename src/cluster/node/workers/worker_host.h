@@ -54,7 +54,6 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   void save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,
                     const std::function<void()>& progress) override;
   bool is_save_overdue() const override;
-  bool must_check_save() const override { return board_.gate().must_check; }
   std::optional<job::Point> last_saved() const override;
   void passed_line(std::int64_t number) override { last_line_ = number; }
   void note_trip(const job::LastTrip& trip) override;
@@ -118,7 +117,6 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   std::optional<protocol::PaceMeter::Snapshot> staging_;
   std::uint64_t optional_bytes_ = 0;
   double snapshot_s_ = 0;
-  bool is_unchecked_ = false;
   std::function<void()> progress_;
 };
 

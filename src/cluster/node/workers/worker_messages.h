@@ -136,12 +136,11 @@ inline void tell(int channel, const WorkerMessage& message) {
   net::write_frame(channel, encoding::encode(message));
 }
 
-/// The job recovers, ends until it is run again, or ends for good.
+/// The job recovers, or ends until it is run again.
 inline says::Failed failure_for(const runtime::Damage& damage) {
   using Kind = protocol::Fault::Kind;
-  if (damage.reach == runtime::Damage::Reach::memory) return {Kind::trouble, damage.what()};
-  return {damage.reach == runtime::Damage::Reach::log ? Kind::refusal : Kind::damage,
-          damage.what()};
+  const bool is_mended = damage.reach == runtime::Damage::Reach::memory;
+  return {is_mended ? Kind::trouble : Kind::refusal, damage.what()};
 }
 
 /// Other ranks wait so long before they report the program's error. Rank 0 may be about to, and
