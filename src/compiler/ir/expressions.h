@@ -85,6 +85,8 @@ enum class TableExtent : std::uint8_t {
   followed,  // Only the element that its subscript names.
   whole,
   packed,  // All of it, and with no gaps between rows.
+  picked,  // All of it, but the kernel finds its rows only through tables of `picks`.
+  picks,   // As `followed`, in an array of positions in such a table (plan::Operand::picked_by).
 };
 
 /// Once it is lowered, a table starts at the element that its subscripts name, and has an extent

@@ -201,6 +201,10 @@ struct PrivateLoop {
   bool diverges = false;  // Whether indices may make different trips.
   VariableId trips, outer_trips, done;
   std::vector<plan::LegOf<VariableId>> legs;
+  /// If it is one, the code of each element is the body of a loop whose counter is the one index,
+  /// and whose range starts at the element's turn.
+  std::optional<plan::RecurrenceOf<VariableId>> recurrence;
+  bool holds_recurrence = false;
 
   bool is_serial() const { return std::ranges::none_of(operands, &Rows::count_followed); }
 };

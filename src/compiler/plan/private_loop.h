@@ -36,8 +36,11 @@ struct RowsOf {
     bool is_own() const { return follows >= 0 && least_shift == 0 && most_shift == 0; }
   };
   ArrayId array;
-  bool writes = false;  // If so, each dimension of the region is followed by one that `is_own`.
+  /// If so, each dimension of the region is followed by one that `is_own`. But in a lone store, the
+  /// indices along some may meet: all such arrays then leave those out, and one thread takes them.
+  bool writes = false;
   std::vector<Dimension> dimensions;
+  bool lasts = false;  // A loop around this one leaves it as it is, so a copy serves many runs.
 
   int count_followed() const {
     int count = 0;
@@ -54,6 +57,32 @@ template <class Value>
 struct LegOf {
   Value first, end;
   bool downward = false;
+};
+
+/// A perfect nest of `for`s that stores one element of a table on each trip, as dynamic programming
+/// does. Its bounds and subscripts are **forms**: an offset, and a factor for each counter. Their
+/// values are known only when it runs, so that is when its dependences are computed
+/// (runtime/affine_nest.h). If they allow it, tiles run boxes of the table as a wavefront.
+template <class Value>
+struct RecurrenceOf {
+  /// It counts from the greatest of `firsts` forms to before the least of `ends` more.
+  struct Loop {
+    int firsts = 0, ends = 0;
+    bool downward = false;
+  };
+  struct Access {
+    std::uint32_t operand = 0;
+    bool writes = false;
+    std::uint32_t affine = 0;  // A bit for each subscript that has a form.
+  };
+  std::vector<Loop> loops;  // Outermost first. Each stored array has as many dimensions.
+  std::vector<Access> accesses;
+  bool ends_in_parallel = false;  // The last loop stands for parallel statements.
+  Value forms;  // A small array of ints: those of the loops, then of the accesses.
+  /// A small array of ints, by which the runtime gives the kernel a box. It has a flag that no
+  /// subscript with a form is outside its array, and the box's extents. Then come the counters, and
+  /// a number that rises in the order of the trips as written, as forms of the place in the box.
+  Value piece;
 };
 
 struct PrivateLoop {
@@ -77,6 +106,8 @@ struct PrivateLoop {
   Slot done;
   bool can_fail = false;
   std::vector<LegOf<Slot>> legs;  // One for each outermost loop, if the nest can be a wavefront.
+  std::optional<RecurrenceOf<Slot>> recurrence;  // If it is one, the region has one index.
+  bool holds_recurrence = false;                 // So long trips are better taken as steps.
 };
 
 }  // namespace tessel::plan

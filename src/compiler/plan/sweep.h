@@ -77,8 +77,9 @@ struct Operand {
   bool packed = false;      // All dimensions are `anywhere`, and the view has no gaps between rows.
   std::string name;         // What messages call the array at `span`.
   bool is_snapshot = false;  // Its stage overwrites the array, so it must be read from a copy.
-  /// If there are any, the kernel reads the first of `anywhere` only at indices that these operands
-  /// hold. They are integers, and the sweep does not write their arrays.
+  /// If there are any, the dimensions that are `anywhere` come first, and these operands hold
+  /// row-major positions in them, or -1 for a constant border. Only those rows are fetched. In
+  /// place of each position, the kernel sees how many elements its row lies from the view's origin.
   std::vector<std::uint32_t> picked_by;
 };
 
