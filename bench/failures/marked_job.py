@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
 from support import TESSEL, Tessel, events_in, files_in, wait_until, yardstick
 
-__all__ = ["TESSEL", "MarkedJob", "Tessel", "files_in", "wait_until"]
+__all__ = ["TESSEL", "Mark", "MarkedJob", "Tessel", "files_in", "wait_until"]
 
 Json = dict[str, Any]
 

@@ -1,10 +1,12 @@
-// Notes in the file $MARKS when a worker is forked, loads its kernels, and ends an iteration.
+// Notes in the file $MARKS when a worker begins an epoch, and ends an iteration.
 // It is both preloaded and called as an `extern fn`.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -35,7 +37,8 @@ pid_t fork(void) {
   return child;
 }
 
-void* dlopen(const char* path, int flags) {
-  note("kernels", 0);
-  return ((void* (*)(const char*, int))dlsym(RTLD_NEXT, "dlopen"))(path, flags);
+// One that has stood by is not forked.
+int pthread_setname_np(pthread_t thread, const char* name) {
+  if (strcmp(name, "tessel-worker") == 0) note("born", 0);
+  return ((int (*)(pthread_t, const char*))dlsym(RTLD_NEXT, "pthread_setname_np"))(thread, name);
 }

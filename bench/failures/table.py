@@ -5,12 +5,15 @@
 
 It runs on four simulated machines, and needs four quiet cores, 12 GB of memory and 6 GB of disk.
 
-  detect   until the event `failed`           elect    until the new workers are forked
-  copy     until they have an intact copy     restore  until `resumed`: loading, plans, and the first save
-  repeat   until the job is past the iteration that was hit
+  detect   until the event `failed`                      elect    until all workers have begun the new epoch
+  restore  until they have ended one iteration in it     repeat   until the job is past the iteration that was hit
+  resumed  from the fault until that event, which waits for the first save
+
+The first set-up is measured like the first three together: from the first worker's start to the end of the first iteration.
 """
 
 import argparse
+import math
 import os
 import random
 import signal
@@ -22,9 +25,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from marked_job import TESSEL, MarkedJob, Tessel, wait_until
+from marked_job import TESSEL, Mark, MarkedJob, Tessel, wait_until
 
-PHASES = ["detect", "elect", "copy", "restore", "repeat", "total", "repeated"]
+PHASES = ["detect", "elect", "restore", "repeat", "resumed", "total", "repeated"]
 FAULTS = ["worker", "machine", "coordinator"]
 
 
@@ -53,26 +56,32 @@ def strike(job: MarkedJob, fault: str) -> float:
 
 def time_recovery(job: MarkedJob, fault: str, gap: int) -> list[float]:
     job.wait_for_step(job.furthest() + gap + random.randrange(50))
-    old = {mark.pid for mark in job.marks()}
     struck = strike(job, fault)
     resumed = wait_until(lambda: [event for event in job.events("resumed") if event["time"] > struck], "a recovery")[0]
     failed = next(event for event in job.events("failed") if event["time"] > struck)
-    hit = max(mark.step for mark in job.marks() if mark.pid in old)
-    job.wait_for_step(hit + 2)
-    new = [mark for mark in job.marks() if mark.pid not in old]
-    workers = {mark.pid for mark in new if mark.what == "step"}
+    births = {mark.pid: mark.time for mark in job.marks() if mark.what == "born" and mark.time > struck}
 
-    def when_all(what: str) -> float:
-        return max(next(mark.time for mark in new if (mark.pid, mark.what) == (pid, what)) for pid in workers)
+    def is_new(mark: Mark) -> bool:
+        return mark.what == "step" and mark.time > births.get(mark.pid, math.inf)
 
+    hit = max(mark.step for mark in job.marks() if not is_new(mark))
+    job.wait_for_step(hit + 3)
+    new = [mark for mark in job.marks() if is_new(mark)]
+    first_ends = {mark.pid: mark.time for mark in reversed(new)}
     past = next(mark.time for mark in new if mark.step > hit)
-    moments = [struck, failed["time"], when_all("born"), when_all("kernels"), resumed["time"], past]
-    return [moments[i + 1] - moments[i] for i in range(5)] + [past - struck, hit - resumed["iteration"]]
+    moments = [struck, failed["time"], max(births[pid] for pid in first_ends), max(first_ends.values()), past]
+    return [moments[i + 1] - moments[i] for i in range(4)] + [resumed["time"] - struck, past - struck, hit - resumed["iteration"]]
+
+
+def first_set_up(job: MarkedJob) -> float:
+    ends = {mark.pid: mark.time for mark in job.marks() if mark.step == 1}
+    return max(ends.values()) - min(mark.time for mark in job.marks() if mark.pid in ends)
 
 
 def print_phases(args: argparse.Namespace, build: Path, inputs: Path) -> None:
     print(f"{'killed':12}" + "".join(f"{phase:>9}" for phase in PHASES) + "  totals")
     with started(args, build, inputs) as job:
+        print(f"{'set-up':12}{first_set_up(job):27.2f}")
         for fault in FAULTS:
             rows = [time_recovery(job, fault, args.gap) for _ in range(args.repeats)]
             means = "".join(f"{statistics.mean(row[i] for row in rows):9.2f}" for i in range(len(PHASES)))

@@ -13,6 +13,7 @@
 #include "runtime/file_steps.h"
 #include "runtime/new_layouts.h"
 #include "runtime/renumbering.h"
+#include "runtime/retained.h"
 #include "runtime/snapshot.h"
 #include "runtime/survey.h"
 
@@ -42,7 +43,10 @@ void Executor::run(Meter& meter) try {
   job::Whereabouts* const whereabouts = worker_.host.whereabouts();
   if (progress.next.value > 0) {
     const plan::Step& saved = worker_.plan.steps.items[progress.next.value - 1];
-    if (const auto* end = std::get_if<plan::Iteration>(&saved.action)) note_end_of_trip(*end);
+    if (const auto* end = std::get_if<plan::Iteration>(&saved.action)) {
+      note_end_of_trip(*end);
+      worker_.seals.resume_after(*end);
+    }
   }
   note_save();
   if (!progress.is_inside_a_trip()) make_due_changes();
@@ -266,6 +270,7 @@ job::Snapshot Executor::begin_save(const plan::Iteration& iteration) {
   if (excused_until_ > now) worker_.team.endpoint().excuse_absences(std::chrono::milliseconds(250));
   job::Snapshot snapshot = take_snapshot(worker_, iteration);
   worker_.seals.cover(snapshot, iteration);
+  if (worker_.retained) worker_.retained->note_save(worker_);
   return snapshot;
 }
 

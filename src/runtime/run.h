@@ -14,4 +14,11 @@ namespace tessel::runtime {
 /// the world is a WorldError.
 void run(const job::Job& job, transport::Endpoint& endpoint, job::Host& host);
 
+class Retained;
+
+/// The same, in a process that may serve another epoch. It uses what is `retained`, and leaves
+/// there what it can if this epoch ends too soon.
+void run_retaining(const job::Job& job, transport::Endpoint& endpoint, job::Host& host,
+                   Retained& retained);
+
 }  // namespace tessel::runtime

@@ -4,6 +4,7 @@
 #include "base/flat.h"
 #include "base/thresholds.h"
 #include "comm/collectives/setup.h"
+#include "runtime/retained.h"
 
 namespace tessel::runtime {
 namespace {
@@ -127,12 +128,15 @@ void add_operator(job::Snapshot& snapshot, const Instance& instance, const spars
            std::bind_front(&sparse::Operator::flatten, &matrix));
 }
 
-bool FormLoader::each_tile(Form form, Need need,
+FormLoader::FormLoader(Worker& worker, std::span<const job::SavedImage> images, Instance& instance)
+    : worker_(worker), team_(worker.team), images_(images), instance_(instance) {}
+
+bool FormLoader::each_tile(Form form, Need need, bool has_form,
                            const std::function<void(TileId, const Pieces&)>& load) {
   const Keys keys(instance_, form, need);
   std::map<TileId, Pieces> by_tile;
   bool lacks_some = false;
-  for (const job::SavedImage& image : images_) {
+  for (const job::SavedImage& image : images_.first(has_form ? 0 : images_.size())) {
     Pieces& pieces = by_tile[image.tile];
     for (const job::SavedImage::Piece& piece : image.pieces)
       if (keys.contains(piece.key)) pieces.push_back(&piece);
@@ -154,7 +158,9 @@ bool FormLoader::each_tile(Form form, Need need,
 }
 
 bool FormLoader::elements(dense::Array& target) {
-  return each_tile(kElements, Need::optional, [&](TileId number, const Pieces& pieces) {
+  const bool has_form =
+      worker_.retained && worker_.retained->give_elements(worker_, instance_, target);
+  return each_tile(kElements, Need::optional, has_form, [&](TileId number, const Pieces& pieces) {
     const dense::Tile& tile = target.tile(number);
     for (const job::SavedImage::Piece* piece : pieces) {
       const ByteSource source = piece->open();
@@ -169,10 +175,11 @@ bool FormLoader::elements(dense::Array& target) {
 
 std::optional<sparse::Sorted> FormLoader::entries(const plan::Array& declared, Need need) {
   sparse::Sorted sorted{{instance_.region, row_rank_of(declared)}, declared.element};
+  if (worker_.retained) sorted.tiles = worker_.retained->give_entries(worker_, instance_);
   const auto load = [&](TileId, const Pieces& pieces) {
     join(pieces)(sorted.tiles.emplace_back());
   };
-  if (!each_tile(kEntries, need, load)) return std::nullopt;
+  if (!each_tile(kEntries, need, !sorted.tiles.empty(), load)) return std::nullopt;
   sorted.count = collectives::sum_of_all(team_, sorted.held());
   sorted.before = collectives::combine_earlier(team_, sorted.held(), std::plus());
   return sorted;
@@ -180,8 +187,9 @@ std::optional<sparse::Sorted> FormLoader::entries(const plan::Array& declared, N
 
 std::optional<std::vector<sparse::Operator::Tile>> FormLoader::operator_tiles(Need need) {
   std::vector<sparse::Operator::Tile> tiles;
+  if (worker_.retained) tiles = worker_.retained->give_operator(worker_, instance_);
   const auto load = [&](TileId, const Pieces& pieces) { join(pieces)(tiles.emplace_back()); };
-  if (!each_tile(kOperator, need, load)) return std::nullopt;
+  if (!each_tile(kOperator, need, !tiles.empty(), load)) return std::nullopt;
   return tiles;
 }
 

@@ -11,6 +11,8 @@
 
 namespace tessel::runtime {
 
+struct Worker;
+
 enum class Need { optional, required };
 
 /// Always optional.
@@ -21,11 +23,11 @@ void add_operator(job::Snapshot& snapshot, const Instance& instance, const spars
                   Need need);
 
 /// Loads one array's forms. Each call is collective, and gives nothing if any worker lacks a piece
-/// of an optional form, or cannot read it.
+/// of an optional form, or cannot read it. A worker that has retained a form reads none of its
+/// pieces.
 class FormLoader {
  public:
-  FormLoader(collectives::Team& team, std::span<const job::SavedImage> images, Instance& instance)
-      : team_(team), images_(images), instance_(instance) {}
+  FormLoader(Worker& worker, std::span<const job::SavedImage> images, Instance& instance);
 
   bool elements(dense::Array& target);
   std::optional<sparse::Sorted> entries(const plan::Array& declared, Need need);
@@ -34,9 +36,11 @@ class FormLoader {
  private:
   using Pieces = std::vector<const job::SavedImage::Piece*>;
 
-  /// Calls `load` for this worker's tiles in order.
-  bool each_tile(Form form, Need need, const std::function<void(TileId, const Pieces&)>& load);
+  /// Calls `load` for this worker's tiles in order, unless it `has_form` already.
+  bool each_tile(Form form, Need need, bool has_form,
+                 const std::function<void(TileId, const Pieces&)>& load);
 
+  Worker& worker_;
   collectives::Team& team_;
   std::span<const job::SavedImage> images_;
   Instance& instance_;

@@ -9,7 +9,6 @@
 #include "base/flat.h"
 #include "base/hash.h"
 #include "comm/collectives/setup.h"
-#include "runtime/damage.h"
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
@@ -30,24 +29,6 @@ std::vector<bool> steps_in_loops(const plan::Plan& plan) {
   return is_in_loop;
 }
 
-/// `flatten` is given each of this worker's tiles, from 0.
-std::uint64_t hash_flat(Worker& worker, const std::function<void(int tile, Flat&)>& flatten) {
-  std::atomic<std::uint64_t> sum = 0;
-  worker.threads.run(worker.team.own_tiles().size(), [&](int /*thread*/, std::int64_t tile) {
-    Flat flat;
-    flatten(int(tile), flat);
-    Hasher hasher;
-    flat.write(0, flat.size(), [&](std::span<const std::byte> run) { hasher.add(run); });
-    sum += hasher.value() * (2 * tile + 1);
-  });
-  return sum;
-}
-
-/// Stores that wait are sorted in without a new version.
-bool has_settled_entries(const Instance& instance) {
-  return instance.is_sparse() && !instance.sparse->waiting() && instance.sparse->sorted_form();
-}
-
 /// About how long it takes to hash a worker's elements. An operator or entries have cost far more
 /// to make than that.
 double seconds_to_hash(const Instance& instance, int workers) {
@@ -60,6 +41,22 @@ double seconds_to_hash(const Instance& instance, int workers) {
 }
 
 }  // namespace
+
+std::uint64_t hash_flat(Worker& worker, const std::function<void(int tile, Flat&)>& flatten) {
+  std::atomic<std::uint64_t> sum = 0;
+  worker.threads.run(worker.team.own_tiles().size(), [&](int /*thread*/, std::int64_t tile) {
+    Flat flat;
+    flatten(int(tile), flat);
+    Hasher hasher;
+    flat.write(0, flat.size(), [&](std::span<const std::byte> run) { hasher.add(run); });
+    sum += hasher.value() * (2 * tile + 1);
+  });
+  return sum;
+}
+
+bool has_settled_entries(const Instance& instance) {
+  return instance.is_sparse() && !instance.sparse->waiting() && instance.sparse->sorted_form();
+}
 
 Seals::Seals(Worker& worker)
     : worker_(worker),
@@ -184,6 +181,11 @@ void Seals::unseal(Instance& instance) {
   may_be_checking_ = true;
 }
 
+std::optional<Seals::Seal> Seals::remove(Instance& instance) {
+  if (!std::exchange(instance.is_sealed, false)) return std::nullopt;
+  return std::move(seals_.extract(instance.serial).mapped());
+}
+
 void Seals::check_reads() {
   for (auto& [serial, seal] : seals_) {
     verify(seal);
@@ -298,8 +300,12 @@ std::string Seals::describe_outputs() const {
 }
 
 void Seals::report(const BrokenSeal& broken) const {
-  using enum Damage::Reach;
   if (is_member()) throw broken;
+  throw damage_of(broken);
+}
+
+Damage Seals::damage_of(const BrokenSeal& broken) const {
+  using enum Damage::Reach;
   const bool saves = worker_.host.saves();
   const Damage::Reach reach = saves && has_unchecked_lines() ? log : memory;
   std::string message = fmt::format(
@@ -308,7 +314,7 @@ void Seals::report(const BrokenSeal& broken) const {
       broken.array, saves ? "machine " : "", worker_.host.machine(), unchecked_.iteration,
       describe_outputs());
   if (reach == log) message += ". The checkpoint is sound, and the same command resumes from it";
-  throw Damage(message, reach);
+  return {message, reach};
 }
 
 }  // namespace tessel::runtime

@@ -22,6 +22,7 @@
 #include <vector>
 
 #include "base/job/host.h"
+#include "runtime/damage.h"
 #include "runtime/hashed_blocks.h"
 #include "runtime/instances.h"
 
@@ -34,9 +35,31 @@ struct BrokenSeal {
   std::string array;
 };
 
+/// As a seal hashes entries or an operator. `flatten` is given each of this worker's tiles, from 0.
+std::uint64_t hash_flat(Worker& worker, const std::function<void(int tile, Flat&)>& flatten);
+
+/// Stores that wait are sorted in without a new version.
+bool has_settled_entries(const Instance& instance);
+
 /// All workers make the same calls in the same order, but for the two checks.
 class Seals {
  public:
+  using Seconds = std::chrono::duration<double>;
+  /// Of an operator or of entries.
+  struct FlatHash {
+    std::uint64_t version = 0, hash = 0;
+  };
+  /// All workers have one for the same arrays. It is empty on those that could not afford it.
+  struct Seal {
+    Instance* instance = nullptr;
+    std::uint64_t version = 0;
+    bool is_made = false;
+    std::uint64_t version_of_elements = 0;
+    std::optional<HashedBlocks> elements;
+    std::optional<FlatHash> entries, matrix;
+    Seconds cost{};  // The least so far, since other programs may have interrupted the rest.
+  };
+
   explicit Seals(Worker& worker);
   ~Seals();
   Seals(const Seals&) = delete;
@@ -48,6 +71,10 @@ class Seals {
     if (!is_in_loop_[step.value]) pass_outside_loops();
   }
   void end_iteration(const plan::Iteration& iteration);
+  /// Seals what has just been restored, which would otherwise be unguarded for an iteration.
+  void resume_after(const plan::Iteration& iteration) {
+    if (!is_member()) look_at(iteration);
+  }
   /// Makes the save wait for a check. That comes after the host has copied the pieces, so that it
   /// vouches for those too.
   void cover(job::Snapshot& snapshot, const plan::Iteration& iteration);
@@ -69,25 +96,13 @@ class Seals {
   void rule_out_damage();
   /// Throws the `Damage`.
   [[noreturn]] void report(const BrokenSeal& broken) const;
+  Damage damage_of(const BrokenSeal& broken) const;
+  /// Hands its seal over unchecked, if it has one. For when the run has ended (retained.h).
+  std::optional<Seal> remove(Instance& instance);
 
  private:
   using Clock = std::chrono::steady_clock;
-  using Seconds = std::chrono::duration<double>;
 
-  /// Of an operator or of entries.
-  struct FlatHash {
-    std::uint64_t version = 0, hash = 0;
-  };
-  /// All workers have one for the same arrays. It is empty on those that could not afford it.
-  struct Seal {
-    Instance* instance = nullptr;
-    std::uint64_t version = 0;
-    bool is_made = false;
-    std::uint64_t version_of_elements = 0;
-    std::optional<HashedBlocks> elements;
-    std::optional<FlatHash> entries, matrix;
-    Seconds cost{};  // The least so far, since other programs may have interrupted the rest.
-  };
   /// The versions that one of the plan's arrays has had at the ends of iterations.
   struct History {
     std::uint64_t version = 0;

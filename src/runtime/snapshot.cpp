@@ -311,7 +311,7 @@ class ValueLoader {
         saved_(saved),
         instance_(*worker.instances.all().at(saved.serial)),
         declared_(worker.plan.arrays[instance_.declared_as]),
-        forms_(worker.team, images, instance_) {}
+        forms_(worker, images, instance_) {}
 
   void load() {
     if (saved_.values == SavedInstance::Values::none) return;

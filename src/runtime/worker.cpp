@@ -1,6 +1,7 @@
 #include "runtime/worker.h"
 
 #include "base/running_externs.h"
+#include "runtime/retained.h"
 
 #include <utility>
 
@@ -18,13 +19,16 @@ bool Progress::pass(plan::Iteration::Marks marks) {
   return true;
 }
 
-Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& host)
+Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& host,
+               Retained* retained)
     : job(job),
       host(host),
       plan(plan::decode(job.executable.plan)),
       mode(plan.subnormals),
       team(endpoint, job.tiles),
-      kernels(job, plan),
+      retained(retained),
+      shared_kernels(retained && retained->kernels ? retained->kernels
+                                                   : std::make_shared<LoadedKernels>(job, plan)),
       files(team),
       traps(team, plan),
       threads(job.threads),

@@ -27,6 +27,8 @@
 
 namespace tessel::runtime {
 
+class Retained;
+
 /// What a thread needs to run kernels. All sweeps use the same, so it stays in cache.
 struct alignas(64) Workspace {
   kernel::Context context{};
@@ -99,7 +101,8 @@ struct Progress : Course {
 
 /// All that one worker's steps work on.
 struct Worker {
-  Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& host);
+  Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& host,
+         Retained* retained = nullptr);
   Worker(const Worker&) = delete;
 
   /// The context of thread 0.
@@ -119,7 +122,9 @@ struct Worker {
   const plan::Plan plan;
   const SubnormalMode mode;  // Before any thread starts, or any number is read.
   collectives::Team team;
-  const LoadedKernels kernels;
+  Retained* const retained;  // Null unless its process may serve another epoch.
+  const std::shared_ptr<const LoadedKernels> shared_kernels;
+  const LoadedKernels& kernels = *shared_kernels;
   dense::ArrayFiles files;
   Traps traps;
   Threads threads;

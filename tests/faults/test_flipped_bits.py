@@ -23,6 +23,7 @@ long flip(long step, long when) {
   static __thread unsigned long words[4096];
   has_begun |= step == 0;
   if (step != when || !has_begun || access("HERE/faulty", F_OK) != 0) return 0;
+  has_begun = 0;  // The process may outlive a recovery.
   const int memory = open("/proc/self/mem", O_RDWR);
   FILE* maps = fopen("/proc/self/maps", "r");
   char line[512], mode[8];

@@ -27,6 +27,10 @@ def test_only_a_worker_that_was_held_up_is_excused(iterations, born, lost):
     assert losses(worker(1, range(1, 101), 0, 1) + worker(2, iterations, born, 200)) == [0, lost]
 
 
+def test_a_process_is_judged_again_in_each_epoch():
+    assert losses(worker(1, range(1, 101), 0, 1) + worker(1, range(50, 200), 150, 200)) == [0, 51]
+
+
 def test_a_worker_that_wakes_in_its_first_iteration_has_lost_nothing(integer_job):
     job = integer_job
     job.set_trap("freeze-machine", "iteration", "at-1.")

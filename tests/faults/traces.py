@@ -11,7 +11,12 @@ class Step(NamedTuple):
     pid: int
     iteration: int
     time: int
-    born: float = float("inf")  # When the worker's process began, if that is known.
+    born: float = float("inf")  # When the worker began its epoch, if that is known.
+
+    @property
+    def life(self):
+        """A process may serve several epochs, and is another worker in each."""
+        return self.pid, self.born
 
 
 def steps_in(path):
@@ -24,12 +29,12 @@ def losses(steps):
     One that was held up in its first iteration reports it on waking, however far the job has got without it. Its epoch
     is over, so it never gets beyond a save. Only such a worker is judged by how far the job was when it was born.
     """
-    last, furthest, found = {step.pid: step.iteration for step in steps}, 0, {}
+    last, furthest, found = {step.life: step.iteration for step in steps}, 0, {}
     for number, step in enumerate(steps):
-        if step.pid not in found:
+        if step.life not in found:
             start, reached = step.iteration - 1, furthest
-            if reached > start + MOST_LOST >= last[step.pid]:
+            if reached > start + MOST_LOST >= last[step.life]:
                 reached = max((one.iteration for one in steps[:number] if one.time <= step.born), default=0)
-            found[step.pid] = reached - start
+            found[step.life] = reached - start
         furthest = max(furthest, step.iteration)
     return list(found.values())

@@ -201,7 +201,7 @@ def stays_finished(world):
     """No epoch begins after `finished`, unless a command that was not told of it runs the job again, or changes a tunable."""
     births = {}
     for step in _trace(world):
-        births.setdefault(step.pid, step.time / 1e9)
+        births.setdefault(step.life, step.time / 1e9)
     signs = [(time, "a worker began") for time in births.values()]
     signs += [(one["time"], f"`{one['event']}` came") for one in world.events() if one["event"] in ("started", "resumed")]
     for end in (event["time"] for event in world.events("finished")):

@@ -12,7 +12,7 @@ class Visit(NamedTuple):
     member: int  # No two of a program's have the same number.
     trip: int  # From 1, or END.
     time: int
-    born: int  # When the worker's process began.
+    born: int  # When the worker began its epoch.
 
 
 def visits_in(path: Path) -> list[Visit]:

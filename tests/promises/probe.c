@@ -55,6 +55,12 @@ __attribute__((constructor)) static void watch_births(void) {
   pthread_atfork(NULL, NULL, note_birth);
 }
 
+// A process that has stood by is born again when it is called to an epoch.
+int pthread_setname_np(pthread_t thread, const char* name) {
+  if (strcmp(name, "tessel-worker") == 0) note_birth();
+  return ((int (*)(pthread_t, const char*))dlsym(RTLD_NEXT, "pthread_setname_np"))(thread, name);
+}
+
 static long dial(const char* name, Path path) {
   char text[32] = "";
   snprintf(path, PATH_MAX, "%s/%s", setting("PROBE_DIALS"), name);

@@ -1,6 +1,8 @@
 #include "cluster/node/crew.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 
@@ -14,10 +16,28 @@
 
 namespace tessel::node {
 
+namespace {
+
+FileDescriptor duplicate(int descriptor) {
+  FileDescriptor copy(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+  if (!copy) throw_errno("cannot share memory with the workers");
+  return copy;
+}
+
+FileDescriptor file_with(const std::string& text) {
+  FileDescriptor file(::memfd_create("tessel-order", MFD_CLOEXEC), "the workers' order");
+  if (!file) throw_errno("cannot share memory with the workers");
+  file.write(text);
+  return file;
+}
+
+}  // namespace
+
 using Kind = protocol::Fault::Kind;
 
 void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
   epoch_.emplace(EpochState{roster, seat, job, Gauges(*setting_.activity, job.threads)});
+  if (ranks().size() == 0) dismiss();
   if (!job.saves || roster.is_spare(seat)) return;
   epoch_->copier = std::make_unique<Copier>(
       loop_,
@@ -33,6 +53,12 @@ void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTer
                 member_->copy_synced(copy...);
               },
           .on_failure = [this](Kind kind, std::string text) { fail(kind, std::move(text)); }});
+}
+
+void Crew::close() {
+  if (epoch_ && epoch_->board) epoch_->board->post_end();
+  if (workers_) workers_->end();
+  epoch_.reset();
 }
 
 void Crew::take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket) {
@@ -66,7 +92,6 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
   // fabric. Try it on a private InfiniBand or RoCE network. See journal/strangers-at-the-port.md.
   const char* rdma = std::getenv("TESSEL_RDMA");
   WorkerOrder order{
-      .job = epoch_->job.payload,
       .job_name = setting_.job_name,
       .machine = setting_.machine,
       .draft_mark = draft_mark_,
@@ -86,6 +111,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .copy = setting_.store /
               checkpoint::CopyName{roster.epoch, roster.tiles_of(epoch_->seat)}.file_name(),
       .workers_on_host = setting_.options.simulated ? roster.processes : ranks().size()};
+  order.cores = epoch_->cores.cores;
   order.closings = setting_.closings;
   order.changes = epoch_->job.changes;
   order.restarts = setting_.options.restarts;
@@ -107,15 +133,24 @@ void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::B
 
   auto memory =
       transport::SharedMemory::create(count, (simulated ? processes : count) * job.threads);
-  epoch_->workers = std::make_unique<Supervisor>(
-      loop_, zygote_,
-      Zygote::Batch{.count = count,
-                    .order = encoding::encode(order_for(from, begin)),
-                    .shared = {board.descriptor(), memory.descriptor()},
-                    .cores = epoch_->cores.cores},
-      rank_of(0), Supervisor::Handlers{std::bind_front(&Crew::hear, this)});
-  for (int index = 0; index < count; ++index)
-    epoch_->gauges.add_worker(epoch_->workers->pids()[index], board.vitals(index));
+  WorkerPool::Call call{.first_rank = rank_of(0), .on_message = std::bind_front(&Crew::hear, this)};
+  call.shared.push_back(file_with(encoding::encode(order_for(from, begin))));
+  call.shared.push_back(duplicate(board.descriptor()));
+  call.shared.push_back(duplicate(memory.descriptor()));
+  keep_or_renew_workers(from.point());
+  workers_->begin(std::move(call));
+  epoch_->has_workers = true;
+}
+
+/// If a job keeps failing without getting on, something that its workers keep may be the cause.
+void Crew::keep_or_renew_workers(job::Point origin) {
+  constexpr int kMostEpochsFromOnePoint = 2;
+  if (std::exchange(last_origin_, origin) != origin) epochs_from_there_ = 0;
+  if (++epochs_from_there_ <= kMostEpochsFromOnePoint && workers_ &&
+      workers_->suits(epoch_->job.payload, ranks().size()))
+    return;
+  epochs_from_there_ = 1;
+  workers_.emplace(loop_, zygote_, epoch_->job.payload, ranks().size());
 }
 
 void Crew::hear(int index, WorkerMessage message) {
@@ -123,8 +158,9 @@ void Crew::hear(int index, WorkerMessage message) {
       message,
       [&](says::Listening& listening) {
         auto& all = epoch_->listening;
-        all.push_back(
-            {rank_of(index), epoch_->workers->pids()[index], std::move(listening.address)});
+        const int pid = workers_->pids()[index];
+        epoch_->gauges.add_worker(pid, epoch_->board->vitals(index));
+        all.push_back({rank_of(index), pid, std::move(listening.address)});
         if (std::ssize(all) == count()) member_->workers_listening(std::move(all));
       },
       [&](says::Seeking& seeking) { member_->locate(seeking.rank); },
@@ -166,7 +202,7 @@ void Crew::hear(int index, WorkerMessage message) {
           return fail(failed.kind, std::move(failed.text));
         if (!epoch_->mistake) epoch_->mistake = std::move(failed);
       },
-      [](says::Reached&) {}, [](says::Stored&) {});
+      [](says::Reached&) {}, [](says::Stored&) {}, [](says::StandingBy&) {});
 }
 
 void Crew::release(const protocol::Gate& gate) {
@@ -215,6 +251,7 @@ void Crew::note_reception(const protocol::Recipient& recipient) try {
 
 void Crew::disband(const protocol::JobTerms& job) {
   close();
+  dismiss();
   zygote_.wait_until_gone();
   for (const auto& [epoch, folder] : piece_folders_)
     files::Temporary::remove_marked(folder, draft_mark_);
@@ -266,13 +303,14 @@ void Crew::note_round_trip(const protocol::Peer& other, std::chrono::nanoseconds
 
 void Crew::watch_workers() {
   constexpr int kSecondsPerLook = 5;
-  if (!epoch_->workers || epoch_->ticks % (kSecondsPerLook * protocol::ticks::second) != 0) return;
+  if (!epoch_->has_workers || epoch_->ticks % (kSecondsPerLook * protocol::ticks::second) != 0)
+    return;
   const std::int64_t reached = iteration();
   const bool gets_on = std::exchange(epoch_->iteration_at_look, reached) != reached;
   std::vector<int> pids, awaited;
   std::map<int, std::vector<int>> members;
   for (int index = 0; index < count() && !gets_on; ++index) {
-    pids.push_back(epoch_->workers->pids()[index]);
+    pids.push_back(workers_->pids()[index]);
     const Board::Vitals& vitals = epoch_->board->vitals(index);
     for (const auto& thread : vitals.whereabouts.member_threads)
       if (const int id = thread; id != 0) members[pids.back()].push_back(id);
@@ -284,9 +322,9 @@ void Crew::watch_workers() {
 }
 
 void Crew::watch_for_stalls() {
-  if (!epoch_->workers || epoch_->ticks % protocol::ticks::second != 0) return;
+  if (!epoch_->has_workers || epoch_->ticks % protocol::ticks::second != 0) return;
   epoch_->stalls = epoch_->stall_watch.look(
-      rank_of(0), {&epoch_->board->vitals(0), std::size_t(count())}, epoch_->workers->pids(),
+      rank_of(0), {&epoch_->board->vitals(0), std::size_t(count())}, workers_->pids(),
       [this] { return encoding::decode<job::Job>(epoch_->job.payload).value().executable.plan; });
 }
 

@@ -7,7 +7,7 @@
 #include "cluster/node/gauges.h"
 #include "cluster/node/node.h"
 #include "cluster/node/spawning/cores.h"
-#include "cluster/node/spawning/supervisor.h"
+#include "cluster/node/spawning/worker_pool.h"
 #include "cluster/node/stall_watch.h"
 #include "cluster/node/workers/board.h"
 #include "cluster/protocol/member.h"
@@ -53,7 +53,8 @@ class Crew final : public protocol::Crew {
   void forget_lines(std::int64_t logged) override;
   void note_lines_out(std::int64_t count) override;
   void note_reception(const protocol::Recipient& recipient) override;
-  void close() override { epoch_.reset(); }
+  void close() override;
+  void dismiss() override { workers_.reset(); }
   std::int64_t iteration() override;
   job::SourceSpot spot() override;
   protocol::Needs needs() override;
@@ -75,7 +76,7 @@ class Crew final : public protocol::Crew {
     CoreClaim cores;
     std::unique_ptr<Copier> copier;
     std::shared_ptr<Board> board;
-    std::unique_ptr<Supervisor> workers;
+    bool has_workers = false;
     std::vector<protocol::WorkerContact> listening;
     int running = 0;
     protocol::PrintedLines lines;
@@ -92,6 +93,7 @@ class Crew final : public protocol::Crew {
 
   WorkerOrder order_for(const checkpoint::CheckpointId& from, const protocol::Begin& begin) const;
   void start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin);
+  void keep_or_renew_workers(job::Point origin);
   void hear(int index, WorkerMessage message);
   void take_line(says::Line line);
   void flush_lines();
@@ -101,7 +103,7 @@ class Crew final : public protocol::Crew {
   void watch_disk();
   void watch_archive();
   collectives::Run ranks() const { return epoch_->roster.ranks_of(epoch_->seat); }
-  int count() const { return epoch_->workers ? ranks().size() : 0; }  // Of workers that run.
+  int count() const { return epoch_->has_workers ? ranks().size() : 0; }  // Of workers that run.
   int rank_of(int index) const { return ranks().begin + index; }
 
   net::Loop& loop_;
@@ -112,6 +114,9 @@ class Crew final : public protocol::Crew {
   std::string draft_mark_ = setting_.job_name + unique_suffix();
   protocol::Member* member_ = nullptr;
   std::optional<EpochState> epoch_;
+  std::optional<WorkerPool> workers_;
+  job::Point last_origin_;
+  int epochs_from_there_ = 0;  // That these workers have been called to.
   protocol::Recipient reception_;
   std::map<protocol::Epoch, std::string> piece_folders_;  // Where each may have left drafts.
   std::uint64_t operations_at_heartbeat_ = 0, operations_at_tick_ = 0;

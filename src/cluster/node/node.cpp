@@ -166,6 +166,7 @@ class Node {
     tick();
     loop_.run();
     crew_.close();
+    crew_.dismiss();
     if (beats_) directory_.stop_beating();
     directory_.withdraw(address_name(), mesh_.self());
     directory_.withdraw(JobDirectory::kCoordinatorName, mesh_.self());

@@ -39,6 +39,7 @@ void Member::prepare(const Peer& coordinator, const Prepare& request) {
 
 void Member::halt(const Halt& halt) {
   leave();
+  world_.crew.dismiss();
   if (halt.epoch != hard_state_.promised || coordinator_.empty()) return;
   halted_ = halt.epoch;
   world_.messenger.send(coordinator_, Halted{});

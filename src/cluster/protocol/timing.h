@@ -48,6 +48,9 @@ inline constexpr int longest_notice = 3000;  // Then a node leaves, whatever the
 inline constexpr int linger = 100;        // For a client to hear of an end that a rerun would mend.
 inline constexpr int confirmation = 150;  // For some coordinator to be found, and told to stop.
 inline constexpr int archive = 1200;  // An archive that takes nothing for so long is done without.
+// For a worker to leave its epoch, which it does at a wait or an iteration. If those are further
+// apart, what a new process must load costs little beside the iterations that are repeated.
+inline constexpr int leaving = 10;
 inline constexpr int look_at_copies = 10;  // Between a node's looks at the files of its copies.
 inline constexpr int archive_retry = 600;  // At most, before one that failed is tried again.
 

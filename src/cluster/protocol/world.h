@@ -85,8 +85,10 @@ class Crew {
   virtual void note_lines_out(std::int64_t /*count*/) {}
   /// As `JobTerms::reception`, which changes with each client.
   virtual void note_reception(const Recipient& /*recipient*/) {}
-  /// Kills the workers.
+  /// The workers leave the epoch. They may stand by for the next, with what does not change.
   virtual void close() = 0;
+  /// Kills them, since no other epoch is coming. Only after `close`.
+  virtual void dismiss() {}
 
   /// The iteration that all its workers have completed.
   virtual std::int64_t iteration() = 0;

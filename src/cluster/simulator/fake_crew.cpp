@@ -55,8 +55,15 @@ void FakeCrew::start(const CheckpointId& from, const protocol::Begin& begin) {
   epoch_->gate = begin.gate;
   epoch_->image.checkpoint = CheckpointId::at(epoch_->roster.epoch, from.point());
   meet_neighbours();
-  soon(workshop_.clock.about(30ms), [this] { member_->workers_listening({}); });
-  soon(workshop_.clock.about(50ms), [this, from, begin] { load(from, begin.sources); });
+  worker_.begin(epoch_->roster.epoch, [this, from, sources = begin.sources] {
+    soon(workshop_.clock.about(30ms), [this] { member_->workers_listening({}); });
+    soon(workshop_.clock.about(50ms), [this, from, sources] { load(from, sources); });
+  });
+}
+
+void FakeCrew::close() {
+  worker_.end();
+  epoch_.reset();
 }
 
 void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::CopySource>& sources) {

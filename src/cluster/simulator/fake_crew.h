@@ -3,6 +3,7 @@
 
 #include "cluster/protocol/member.h"
 #include "cluster/simulator/fake_disk.h"
+#include "cluster/simulator/fake_worker.h"
 
 namespace tessel::simulator {
 
@@ -23,6 +24,7 @@ struct Workshop {
   std::set<int> small;                      // Hosts that say that they lack the room for a share.
   std::set<int> unable;                     // Hosts whose workers cannot load, as without an input.
   bool makes_interim_saves = false;
+  bool has_slow_leavers = false;  // See FakeWorker.
   bool has_wild_pace = false;   // Saves are said to cost anything, so that all intervals are tried.
   std::set<int> sick;           // Hosts whose workers crash soon after they start.
   std::set<int> stuttering;     // Hosts that stand still most of the time.
@@ -61,7 +63,7 @@ class FakeCrew final : public protocol::Crew {
   void release(const protocol::Gate& gate) override;
   std::int64_t hold() override;
   void forget_lines(std::int64_t logged) override;
-  void close() override { epoch_.reset(); }
+  void close() override;
   std::int64_t iteration() override { return epoch_ ? epoch_->image.checkpoint.iteration : 0; }
   protocol::Needs needs() override { return {2, 2}; }
   std::optional<protocol::Needs> room() override {
@@ -131,6 +133,7 @@ class FakeCrew final : public protocol::Crew {
   Workshop& workshop_;
   Process& process_;
   FakeDisk& disk_;
+  FakeWorker worker_{workshop_.clock, process_, workshop_.has_slow_leavers};
   protocol::Member* member_ = nullptr;
   std::optional<EpochState> epoch_;
   std::optional<Epoch> last_epoch_;

@@ -90,6 +90,7 @@ class Schedule {
         cluster_(clock_, shape_, trace),
         faults_(cluster_) {
     cluster_.workshop.makes_interim_saves = saves == Saves::also_between;
+    cluster_.workshop.has_slow_leavers = true;
   }
 
   std::optional<std::string> run(Totals& totals) {

@@ -269,6 +269,7 @@ void Endpoint::discard(Rank from, Tag tag) {
 
 bool Endpoint::poll() {
   Parts& parts = *parts_;
+  if (parts.options.is_over && *parts.options.is_over) throw EpochOver();
   send_held();
   parts.shared_header.seat(parts.seat).mail.drain(shared_, [&](BufferHeader* message) {
     parts.file(parts.heap.receive(message));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -19,6 +20,9 @@ struct LostContact : WorldError {
   Rank rank;
 };
 
+/// Takes a worker back to its top level. It is no error, so nothing on the way catches it.
+struct EpochOver {};
+
 struct Options {
   /// Each worker listens at this address, on one port of the range.
   std::string host = net::kLoopback;
@@ -33,6 +37,8 @@ struct Options {
   /// worker's bytes have moved, and the rank that is waited for, or -1. It may throw to end the
   /// wait.
   std::function<void(double seconds, Rank rank)> while_waiting;
+  /// Once this is true, whatever waits or makes progress throws `EpochOver`.
+  const std::atomic<bool>* is_over = nullptr;
 };
 
 }  // namespace tessel::transport

@@ -96,6 +96,17 @@ bool Array::can_swap_with(const Array& other) const {
          format_.below == other.format_.below && format_.above == other.format_.above;
 }
 
+bool Array::take_memory_of(Array& earlier) {
+  if (*layout_ != *earlier.layout_ || format_ != earlier.format_ || owned_ != earlier.owned_)
+    return false;
+  for (std::size_t i = 0; i < tiles_.size(); ++i) {
+    std::swap(tiles_[i].memory, earlier.tiles_[i].memory);
+    std::swap(tiles_[i].patch, earlier.tiles_[i].patch);
+  }
+  std::swap(border_held_, earlier.border_held_);
+  return true;
+}
+
 void Array::swap_values(Array& other) {
   TESSEL_CHECK(can_swap_with(other), "swapped arrays must have one shape");
   std::swap(tiles_, other.tiles_);

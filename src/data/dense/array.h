@@ -81,6 +81,9 @@ class Array {
   bool can_swap_with(const Array& other) const;
   /// Trades values, by trading memory.
   void swap_values(Array& other);
+  /// Takes the memory of one that an earlier run in this process has left, if the two lie alike.
+  /// That counts as no write.
+  [[nodiscard]] bool take_memory_of(Array& earlier);
 
  private:
   void allocate(Tile& tile, Contents start) const;

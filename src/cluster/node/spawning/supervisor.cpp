@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "base/encoding.h"
 #include "base/process.h"
 #include "cluster/protocol/timing.h"
@@ -30,34 +32,59 @@ says::Failed failure_of(const WorkerEnd& end, int rank) {
 
 Supervisor::Supervisor(net::Loop& loop, Zygote& zygote, const Zygote::Batch& batch, int first_rank,
                        Handlers handlers)
-    : zygote_(zygote),
+    : loop_(loop),
+      zygote_(zygote),
       first_rank_(first_rank),
       handlers_(std::move(handlers)),
+      pids_(batch.count),
+      sockets_(batch.count),
       seconds_stopped_(batch.count),
+      channels_(batch.count),
       living_(batch.count),
       watch_(loop.every(std::chrono::seconds(1), [this] { watch_for_frozen(); })) {
   try {
-    for (SpawnedWorker& worker : zygote.start(loop, batch, [this](auto& end) { ended(end); })) {
-      const int index = std::ssize(pids_);
-      pids_.push_back(worker.pid);
-      channels_.push_back(net::adopt(loop, std::move(worker.channel)));
-      channels_.back()->handle({.on_frame =
-                                    [index, hear = handlers_.on_message](const std::string& frame) {
-                                      hear(index, encoding::decode<WorkerMessage>(frame).value());
-                                    },
-                                .on_close =
-                                    [this, index](const std::string&) {
-                                      channels_[index].reset();
-                                      if (index == 0) tell_if_gone();
-                                    }});
-    }
+    int index = 0;
+    for (SpawnedWorker& worker : zygote.start(loop, batch, [this](auto& end) { ended(end); }))
+      watch(index++, std::move(worker));
   } catch (const WorldError&) {
     zygote.kill_workers();
     throw;
   }
 }
 
+void Supervisor::watch(int index, SpawnedWorker worker) {
+  pids_[index] = worker.pid;
+  sockets_[index] = worker.channel.get();
+  seconds_stopped_[index] = 0;
+  channels_[index] = net::adopt(loop_, std::move(worker.channel));
+  const auto hear = [index, on_message = handlers_.on_message](const std::string& frame) {
+    on_message(index, encoding::decode<WorkerMessage>(frame).value());
+  };
+  const auto close = [this, index](const std::string&) {
+    channels_[index].reset();
+    if (index == 0) tell_if_gone();
+  };
+  channels_[index]->handle({.on_frame = hear, .on_close = close});
+}
+
+void Supervisor::replace(int index, const Zygote::Batch& batch) {
+  channels_[index].reset();
+  watch(index, zygote_.replace(index, batch));
+}
+
+void Supervisor::hand(int index, std::span<const FileDescriptor> descriptors) {
+  if (!channels_[index]) return;
+  std::vector<int> numbers;
+  for (const FileDescriptor& descriptor : descriptors) numbers.push_back(descriptor.get());
+  try {
+    net::write_frame(sockets_[index], "", numbers);
+  } catch (const WorldError&) {
+    ::kill(pids_[index], SIGKILL);  // It is probably dead already. Its end is reported as usual.
+  }
+}
+
 void Supervisor::ended(const WorkerEnd& end) {
+  if (!handlers_.on_end(end.index)) return;
   --living_;
   if (end.kind == WorkerEnd::Kind::done) return tell_if_gone();
   Handlers{handlers_}.on_message(end.index, failure_of(end, first_rank_ + end.index));

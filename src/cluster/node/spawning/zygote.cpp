@@ -31,7 +31,8 @@ namespace {
 struct ZygoteRequest {
   int batch = 0, count = 0;
   std::vector<std::vector<int>> cores;
-  TESSEL_FIELDS(batch, count, cores)
+  std::optional<int> only;  // Then just the worker with this index is killed and started.
+  TESSEL_FIELDS(batch, count, cores, only)
 };
 
 struct ZygoteReport {
@@ -137,16 +138,31 @@ class Parent {
     auto order = net::read_frame(control_.get());
     if (!frame || !order) return false;
     const auto request = encoding::decode<ZygoteRequest>(*frame).value();
-    kill_workers();
-    batch_ = request.batch;
     start.order = std::move(*order);
     try {
-      make_exit_notes(request.count);
-      for (; start.index < request.count; ++start.index) fork_worker(start, request);
+      if (request.only)
+        replace_worker(start, request);
+      else
+        replace_all(start, request);
     } catch (const WorldError& error) {
       net::write_frame(control_.get(), error.what());
     }
     return true;
+  }
+
+  void replace_all(WorkerStart& start, const ZygoteRequest& request) {
+    kill_workers();
+    batch_ = request.batch;
+    make_exit_notes(request.count);
+    for (; start.index < request.count; ++start.index) fork_worker(start, request);
+  }
+
+  void replace_worker(WorkerStart& start, const ZygoteRequest& request) {
+    start.index = request.only.value();
+    const auto old = std::ranges::find(workers_, start.index, [](auto& one) { return one.second; });
+    if (old != workers_.end()) ::kill(workers_.extract(old).key(), SIGKILL);
+    std::construct_at(&notes_[start.index])->last_line = -1;
+    fork_worker(start, request);
   }
 
   void make_exit_notes(std::size_t count) {
@@ -285,8 +301,8 @@ void Zygote::wait_until_gone() {
 
 std::vector<SpawnedWorker> Zygote::start(net::Loop& loop, const Batch& batch, OnEnd on_end) {
   kill_workers();
-  // A dying process closes its sockets one at a time, so either may be the first to show it.
-  if (std::exchange(ends_closed_, false) || net::readable(control_.get())) wait_until_gone();
+  if (!is_alive()) wait_until_gone();
+  ends_closed_ = false;
   if (pid_ < 0) fork_zygote(word_);
 
   net::write_frame(control_.get(),
@@ -294,20 +310,39 @@ std::vector<SpawnedWorker> Zygote::start(net::Loop& loop, const Batch& batch, On
                    batch.shared);
   net::write_frame(control_.get(), batch.order);
   std::vector<SpawnedWorker> workers;
-  while (std::ssize(workers) < batch.count) {
-    std::vector<FileDescriptor> channel;
-    const auto reply = net::read_frame(control_.get(), &channel);
-    if (!reply || channel.size() != 1) {
-      wait_until_gone();
-      throw WorldError("cannot start all workers: " +
-                       (reply && !reply->starts_with("#") ? *reply : "out of processes or files"));
-    }
-    workers.push_back({std::stoi(reply->substr(1)), std::move(channel[0])});
-  }
+  while (std::ssize(workers) < batch.count) workers.push_back(await_worker());
   for (const SpawnedWorker& worker : workers) workers_.push_back(worker.pid);
   on_end_ = std::move(on_end);
   wait_ = loop.while_readable(ends_.get(), [this] { read_end(); });
   return workers;
+}
+
+SpawnedWorker Zygote::replace(int index, const Batch& batch) {
+  if (!is_alive()) throw WorldError("cannot start a worker: its parent process has died");
+  net::write_frame(control_.get(),
+                   encoding::encode(ZygoteRequest{batch_number_, batch.count, batch.cores, index}),
+                   batch.shared);
+  net::write_frame(control_.get(), batch.order);
+  SpawnedWorker worker = await_worker();
+  workers_.at(index) = worker.pid;
+  return worker;
+}
+
+SpawnedWorker Zygote::await_worker() {
+  std::vector<FileDescriptor> channel;
+  const auto reply = net::read_frame(control_.get(), &channel);
+  if (!reply || channel.size() != 1) {
+    wait_.reset();
+    wait_until_gone();
+    throw WorldError("cannot start all workers: " +
+                     (reply && !reply->starts_with("#") ? *reply : "out of processes or files"));
+  }
+  return {std::stoi(reply->substr(1)), std::move(channel[0])};
+}
+
+// A dying process closes its sockets one at a time, so either may be the first to show it.
+bool Zygote::is_alive() const {
+  return pid_ >= 0 && !ends_closed_ && !net::readable(control_.get());
 }
 
 void Zygote::kill_workers() {
@@ -326,7 +361,7 @@ void Zygote::read_end() {
   WorkerEnd end;
   if (const auto frame = net::read_frame(ends_.get())) {
     const auto report = encoding::decode<ZygoteReport>(*frame).value();
-    if (report.batch != batch_number_) return;
+    if (report.batch != batch_number_ || report.end.pid != workers_.at(report.end.index)) return;
     end = report.end;
   } else {
     ends_closed_ = true;

@@ -71,6 +71,12 @@ class Zygote {
   /// that ends, perhaps before the last frames on its channel have been read.
   std::vector<SpawnedWorker> start(net::Loop& loop, const Batch& batch, OnEnd on_end);
 
+  /// Kills one worker of that batch, unless it has ended, and starts another in its place. The old
+  /// one's end is not reported.
+  SpawnedWorker replace(int index, const Batch& batch);
+  /// Whether the process that has started the batch is still there.
+  bool is_alive() const;
+
   /// Sends SIGKILL to all workers, frozen ones too. Their ends are not reported. Call this before
   /// the loop is destroyed.
   void kill_workers();
@@ -79,6 +85,7 @@ class Zygote {
 
  private:
   void fork_zygote(const char* word);
+  SpawnedWorker await_worker();
   void read_end();
 
   Main main_;

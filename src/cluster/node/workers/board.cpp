@@ -61,7 +61,7 @@ struct alignas(64) Board::Notices {
   std::atomic<std::int64_t> next_save, limit, gate_ns, logged_lines;
   std::atomic<std::uint64_t> reception;  // Its offset in the file, where its length comes first.
   std::atomic<std::uint32_t> posts;
-  std::atomic<bool> pinned, gate_closed, is_overdue, lanes_closed, copy_is_ready;
+  std::atomic<bool> pinned, gate_closed, is_overdue, lanes_closed, copy_is_ready, is_over;
 };
 
 /// Where a rank's address is in the file. The offset is 0 until it is there.
@@ -181,6 +181,13 @@ void Board::return_slot(int worker, int slot) {
   vitals(worker).lent_slots &= ~(1 << slot);
   wake_workers();
 }
+
+void Board::post_end() {
+  notices().is_over = true;
+  wake_workers();
+}
+
+const std::atomic<bool>& Board::is_over() const { return notices().is_over; }
 
 void Board::post_copy_is_ready() {
   notices().copy_is_ready = true;

@@ -75,6 +75,10 @@ class Board {
   void return_slot(int worker, int slot);
   void close_lanes();
 
+  /// Its workers leave the epoch at their next wait or iteration.
+  void post_end();
+  const std::atomic<bool>& is_over() const;
+
   /// The machine's store has the checkpoint from which its workers resume.
   void post_copy_is_ready();
   bool copy_is_ready() const;

@@ -4,8 +4,13 @@
 
 namespace tessel::node {
 
-/// The main function of a node's worker. It is given a `WorkerOrder`, the descriptor of the board
-/// and that of the transport's memory. Unless it throws, it runs until its node kills it.
+/// The main function of a node's worker. It starts with an encoded `job::Job`, and is then called
+/// to one epoch after another (worker_pool.h). A call brings three descriptors: of a `WorkerOrder`,
+/// the board and the transport's memory.
+///
+/// All that can carry a message is made anew for each epoch: that memory, the endpoint, its sockets
+/// and their secret. Only a `runtime::Retained` passes from one to the next. On any doubt the
+/// process exits instead.
 void run_worker(WorkerStart start);
 
 }  // namespace tessel::node

@@ -174,6 +174,7 @@ void WorkerHost::end_iteration(std::int64_t iteration,
                                const std::function<job::Snapshot()>& snapshot,
                                const std::function<void()>& progress) {
   vitals_.iteration = iteration;
+  if (board_.is_over()) throw transport::EpochOver();
   if (!order_.saves) return;
   const double now_s = seconds();
   meter_.end_iteration(now_s);
@@ -262,6 +263,7 @@ void WorkerHost::wait_until(const std::function<bool()>& done,
                             const std::function<void()>& progress) {
   const Clock::time_point began = Clock::now();
   const auto has_ended = [&] {
+    if (board_.is_over()) throw transport::EpochOver();
     if (!done()) return false;
     waited_for_node_s_ += Seconds(Clock::now() - began).count();
     return true;

@@ -13,9 +13,8 @@
 
 namespace tessel::node {
 
-/// The same for all the workers of a machine.
+/// The same for all the workers of a machine, for one epoch.
 struct WorkerOrder {
-  std::string job;  // An encoded job::Job.
   std::string job_name, machine, draft_mark;
   std::vector<protocol::Roster::Row> rows;
   int first_rank = 0, workers = 0;
@@ -33,7 +32,8 @@ struct WorkerOrder {
   std::string copy;         // The file of this machine's tiles.
   int workers_on_host = 0;  // That share its memory. Simulated machines have one host.
   job::Changes changes;
-  TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
+  std::vector<std::vector<int>> cores;  // For each worker, or empty; see cores.h.
+  TESSEL_FIELDS(cores, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
                 secret, job_directory, restarts, closings, saves, accept_older, from, epoch, copy,
                 workers_on_host, changes)
 };
@@ -117,12 +117,18 @@ struct Failed {
   TESSEL_FIELDS(kind, text, after_line)
 };
 
+/// It has left its epoch, and can be called to another.
+struct StandingBy {
+  TESSEL_NO_FIELDS
+};
+
 }  // namespace says
 
 using WorkerMessage =
     std::variant<says::Listening, says::Seeking, says::Running, says::Reached, says::Stored,
                  says::Read, says::Drafting, says::Wrote, says::Holding, says::Line, says::Applied,
-                 says::Recalled, says::Closing, says::Profiled, says::Finished, says::Failed>;
+                 says::Recalled, says::Closing, says::Profiled, says::Finished, says::Failed,
+                 says::StandingBy>;
 
 /// The answer to `Wrote` in a run on one machine.
 struct Published {

@@ -97,6 +97,19 @@ void Operator::flatten(int tile, Flat& flat) const {
        columns_.plan->leaves(tile));
 }
 
+std::vector<Operator::Tile> Operator::take_tiles() && {
+  std::vector<Tile> tiles;
+  for (int tile = 0; Shard & shard : shards_) {
+    tiles.push_back({element_bytes_,
+                     policy_,
+                     estimates_,
+                     std::move(shard),
+                     {rows_.plan->leaves(tile), columns_.plan->leaves(tile)}});
+    ++tile;
+  }
+  return tiles;
+}
+
 std::uint64_t Operator::new_serial() {
   static std::atomic<std::uint64_t> last = 0;
   return ++last;

@@ -41,6 +41,9 @@ class Operator {
   /// Adds what a FlatReader reads as a `Tile`. Tiles count from this worker's first.
   void flatten(int tile, Flat& flat) const;
 
+  /// Leaves it fit only to be destroyed. It sends nothing.
+  std::vector<Tile> take_tiles() &&;
+
   std::optional<Side> home() const { return home_of(policy_); }
   const SidePlan& side_plan(Side side) const { return side == Side::rows ? rows_ : columns_; }
   /// By this worker's tiles, from 0.

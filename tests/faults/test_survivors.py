@@ -1,0 +1,66 @@
+"""A recovery replaces only the processes that were lost. The others leave their epoch, and roll back."""
+
+import os
+import signal
+
+import pytest
+
+
+def workers(job):
+    return {one["rank"]: one["pid"] for machine in job.machines() for one in machine["workers"]}
+
+
+def ranks_on(job, name):
+    return {one["rank"] for machine in job.machines() if machine["name"] == name for one in machine["workers"]}
+
+
+def replaced_by(job, fault):
+    """The ranks that have another process after it."""
+    before = workers(job)
+    fault()
+    job.wait_for_recovery()
+    return {rank for rank, pid in workers(job).items() if pid != before[rank]}
+
+
+@pytest.mark.parametrize("role", ["follower", "coordinator"])
+def test_the_workers_of_other_machines_outlive_a_loss(job, role):
+    job.start(machines=4, spares=1, processes=8)
+    victim = job.followers()[0] if role == "follower" else job.coordinator()
+    lost = ranks_on(job, victim)
+    assert replaced_by(job, lambda: job.kill(victim)) == lost
+    job.finish()
+
+
+def test_so_do_the_neighbours_of_a_worker_that_is_killed_time_after_time(job):
+    job.start(machines=3, spares=0, processes=6)
+    for rank in 0, 3, 5:
+        assert replaced_by(job, lambda rank=rank: job.kill_worker(rank)) == {rank}
+    job.finish()
+
+
+def test_a_worker_that_cannot_leave_its_epoch_is_replaced(job):
+    job.start(machines=2, spares=0, processes=4)
+    frozen = job.worker(1)
+
+    def fault():
+        os.kill(frozen, signal.SIGSTOP)
+        job.kill_worker(2)
+
+    assert replaced_by(job, fault) == {1, 2}
+    assert frozen not in job.tessel.processes()
+    job.finish()
+
+
+def test_workers_stand_by_through_a_pause(job):
+    job.start(machines=3, spares=0, processes=6)
+    victim = job.followers()[0]
+    lost = ranks_on(job, victim)
+
+    def fault():
+        job.kill(victim)
+        job.wait_for("paused")
+        assert "tessel-worker" not in job.tessel.processes().values()
+        job.start_node(victim)
+
+    assert replaced_by(job, fault) == lost
+    job.finish(may_pause=True)
