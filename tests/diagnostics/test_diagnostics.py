@@ -37,7 +37,7 @@ def test_messages_are_as_recorded(path):
 
 
 def test_every_code_has_a_test_and_an_entry_in_the_manual():
-    sources = "".join(path.read_text() for part in ("syntax", "check") for path in (ROOT / "src/front" / part).glob("*.cpp"))
+    sources = "".join(path.read_text() for part in ("syntax", "check") for path in (ROOT / "src/front" / part).rglob("*.cpp"))
     codes = set(re.findall(r'\b(?:Mistake|fail)\(\s*"([a-z-]+)"', sources))
     tested = set(re.findall(r"error\[([a-z-]+)\]", "".join(split(path)[1] for path in PROGRAMS)))
     listed = set(re.findall(r"^\| `([a-z-]+)` \|", (ROOT / "docs" / "errors.md").read_text(), re.M))

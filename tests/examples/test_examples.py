@@ -393,6 +393,11 @@ def test_waveform_inversion_fits_its_data(tessel):
     assert_drawn(tessel, out["vp"])
 
 
+def test_a_derived_gradient_finds_the_lens(tessel):
+    _, out = run(tessel, "derived_gradient", "-n 2", n=40, steps=160, shots=4)
+    assert np.linalg.norm(out["vp"] - out["truth"]) < 0.3 * np.linalg.norm(2 - out["truth"])
+
+
 @WAYS
 def test_the_chains_find_the_gaussian_posterior(tessel, way):
     _, out = run(tessel, "posterior", way, n=4)

@@ -2,7 +2,9 @@
 #include <algorithm>
 
 #include "front/check/binding.h"
+#include "front/check/builtins.h"
 #include "front/check/captures.h"
+#include "front/check/derive/derived_functions.h"
 #include "front/check/early_reads.h"
 #include "front/check/expressions.h"
 #include "front/check/field_indices.h"
@@ -121,6 +123,8 @@ ArrayExpr check_argument(Context& context, const syntax::Parameter& parameter,
     return {check_region(context, written), {}, written.span};
   if (parameter.type.kind != Kind::function) return check_one_value(context, parameter, written);
   if (written.function) return {enclose(context, *written.function), {}, written.span};
+  if (is_derived_function(context, written))
+    return {check_builtin(context, written.operands[0].text, written), {}, written.span};
   if (written.kind != Syntax::Kind::name)
     throw Mistake("wrong-kind", written.span, "`{}` must be a function", parameter.name.text)
         .help("pass its name without arguments, or write one here: `fn(x) = 2 * x`");

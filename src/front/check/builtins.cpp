@@ -11,6 +11,7 @@ const BuiltinRules& rules() {
     add_fourier_builtins(made);
     add_state_builtins(made);
     add_text_builtins(made);
+    add_derivative_builtins(made);
     return made;
   }();
   return all;

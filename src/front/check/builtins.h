@@ -29,5 +29,6 @@ void add_region_builtins(BuiltinRules& rules);
 void add_fourier_builtins(BuiltinRules& rules);
 void add_state_builtins(BuiltinRules& rules);
 void add_text_builtins(BuiltinRules& rules);
+void add_derivative_builtins(BuiltinRules& rules);
 
 }  // namespace tessel::check

@@ -5,6 +5,7 @@
 #include "front/check/ambiguous_tuples.h"
 #include "front/check/builtins.h"
 #include "front/check/conversions.h"
+#include "front/check/derive/derived_functions.h"
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/externs.h"
@@ -294,7 +295,8 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
   const auto depth = deeper(context, call.span, kLevelsPerCall);
   if (is_reduction_use(context, call)) return check_fold(context, call);
   const Syntax& callee = call.operands[0];
-  if (callee.kind != Syntax::Kind::name)
+  const bool is_derived = is_derived_function(context, callee);
+  if (callee.kind != Syntax::Kind::name && !is_derived)
     throw Mistake("wrong-kind", callee.span, "{} is not the name of a function",
                   quote(context, callee.span))
         .help(callee.kind == Syntax::Kind::field
@@ -304,7 +306,8 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
   // For the library's noise, which must differ between the fields of a group: 0, 1, ...
   if (callee.text == "field_number" && context.names.module->is_library)
     return integer(call.expansion ? call.expansion->field->number : 0);
-  const Entity named = look_up(context, name_of(callee), NameKind::callable).entity;
+  const Entity named = is_derived ? check_builtin(context, callee.operands[0].text, callee)
+                                  : look_up(context, name_of(callee), NameKind::callable).entity;
   if (const auto* function = std::get_if<FunctionName>(&named)) {
     if (gives_row(*function->syntax)) misplace_row(function->syntax->name.text, call.span);
     const std::vector<syntax::Parameter> parameters =
@@ -379,6 +382,7 @@ Entity check_call(Context& context, const Syntax& call) {
 
 void check_call_statement(Context& context, const Syntax& call) {
   if (is_outside_call(context, call)) return check_outside_call(context, call);
+  if (is_derivation(call)) return check_derivation(context, call);
   if (changes_values(context, call)) {
     call_anything(context, call, Stands::alone);
     return;

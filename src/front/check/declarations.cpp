@@ -4,6 +4,7 @@
 #include "front/check/ambiguous_tuples.h"
 #include "front/check/arrays.h"
 #include "front/check/conversions.h"
+#include "front/check/derive/derived_functions.h"
 #include "front/check/domains.h"
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
@@ -177,7 +178,7 @@ void declare_inferred(Context& context, const syntax::Declare& written, Placemen
   std::optional<Pushed<Domain>> domain;
   if (is_whole) domain.emplace(context.domains, std::move(whole.domain));
   Entity& entity = whole.entity;
-  if (source.function && written.kind == Kind::let)
+  if ((source.function || is_derived_function(context, source)) && written.kind == Kind::let)
     return declare(context, only_name(written.pattern), std::move(entity));
   if (Region* region = std::get_if<Region>(&entity)) {
     if (written.kind == Kind::var)

@@ -32,14 +32,6 @@ std::string effect_of(const Context& context, const tree::Stmt& statement, Varia
       });
 }
 
-bool breaks(const tree::Block& block) {
-  return std::ranges::any_of(block, [](const tree::Stmt& statement) {
-    const auto* branch = std::get_if<tree::If>(&statement.node);
-    return std::holds_alternative<tree::Break>(statement.node) ||
-           (branch && (breaks(branch->then) || breaks(branch->otherwise)));
-  });
-}
-
 /// The arrays that a function names, itself or through its calls.
 struct Footprint {
   std::set<ArrayId> used, written;
@@ -217,6 +209,14 @@ void add_arrays_read(const Expr& expr, std::set<ArrayId>& arrays) {
 const Expr& root_of(const Expr& target) {
   return target.op == Op::field || target.op == Op::small_element ? root_of(target.operands[0])
                                                                   : target;
+}
+
+bool breaks(const tree::Block& body) {
+  return std::ranges::any_of(body, [](const tree::Stmt& statement) {
+    const auto* branch = std::get_if<tree::If>(&statement.node);
+    return std::holds_alternative<tree::Break>(statement.node) ||
+           (branch && (breaks(branch->then) || breaks(branch->otherwise)));
+  });
 }
 
 bool always_returns(const tree::Block& block) {

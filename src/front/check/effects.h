@@ -39,6 +39,9 @@ Changes changes_of(const Context& context, std::span<const tree::Stmt> statement
 /// The variable or element under any number of fields and subscripts.
 const Expr& root_of(const Expr& target);
 
+/// Whether a loop with this body has a `break`.
+bool breaks(const tree::Block& body);
+
 /// Whether every path through `block` ends in a `return` or a failure.
 bool always_returns(const tree::Block& block);
 

@@ -211,6 +211,17 @@ void check_module(Context& context, Module& module) {
   }
 }
 
+const Module& library_module(Context& context, const std::string& name) {
+  Loader loader(context, {});
+  for (auto& [path, known] : context.modules) loader.order.push_back(&known);
+  Module& module = loader.load(library_source({name}), {});
+  if (module.spellings.empty()) {
+    const Temporarily names(context.names, {});
+    check_module(context, module);
+  }
+  return module;
+}
+
 void check_unused(Context& context, Module& module) {
   if (module.syntax.empty() || context.program.sources[module.syntax[0].span.file].library) return;
   auto check = Overloaded{

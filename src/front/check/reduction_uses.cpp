@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "front/check/builtins.h"
+#include "front/check/derive/derived_functions.h"
 #include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
@@ -291,7 +292,7 @@ Expr fold_all_fields(Context& context, const Syntax& call, FormulaType::Kind kin
 bool is_reduction_use(const Context& context, const Syntax& call) {
   const Use use = take_apart(call);
   if (use.name->kind != Kind::name) return false;
-  if (use.name != &call.operands[0]) return true;
+  if (use.name != &call.operands[0]) return !is_derived_function(context, call.operands[0]);
   const Symbol* symbol = find_symbol(context, name_of(*use.name), NameKind::callable);
   const ReductionName* reduction = symbol ? std::get_if<ReductionName>(&symbol->entity) : nullptr;
   // `min(a)` is a reduction and `min(a, b)` a builtin.

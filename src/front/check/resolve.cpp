@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/overloaded.h"
+#include "front/check/derive/derived_functions.h"
 
 namespace tessel::check {
 namespace {
@@ -237,6 +238,8 @@ class Resolver {
     for_each_declared(node, [&](Syntax& name) {
       declare(name, sort_of(node));
       if (node.value) facts_of(name).function = node.value->function.get();
+      if (node.value && is_derived_function(context_, *node.value))
+        facts_of(name).sort = Sort::function;
     });
   }
   void visit_node(syntax::Prefixed& node) {

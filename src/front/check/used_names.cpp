@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "front/check/derive/derived_functions.h"
 #include "front/check/names.h"
 #include "front/check/places.h"
 
@@ -57,6 +58,7 @@ class Finder {
       visit(callee.operands[1]);
       return visit_call(callee.operands[0], {});
     }
+    if (is_derived_function(context_, callee)) note_inouts(nullptr, arguments);
     if (callee.kind != Kind::name) return visit(callee);
     use(callee.meanings, false);
     const auto [id, symbol] = find_meaning(context_, name_of(callee), NameKind::callable);
