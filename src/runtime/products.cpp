@@ -30,6 +30,8 @@ sparse::Arithmetic arithmetic_of(Worker& worker, const plan::Product& planned) {
          operation.combine(left, right, count * lanes);
        },
        [=](char* states, std::int64_t count) { operation.identity(states, count * lanes); }}};
+  if (planned.across_in_place)
+    arithmetic.across_in_place = worker.kernels.product_kernel(*planned.across_in_place);
   if (planned.sums_doubles) arithmetic.states = scatter::Combiner::sum(state_bytes, sizeof(double));
   if (!operation.plan->result_is_state)
     arithmetic.finalize = [=](const char* states, char* results, std::int64_t count) {

@@ -17,10 +17,6 @@ struct BoundProduct {
   BoundProduct(Worker& worker, const plan::Product& planned,
                std::shared_ptr<const sparse::Operator> matrix);
 
-  void feed(int tile, std::int64_t block, const char* column) {
-    if (non_finite) non_finite->inspect(tile, block, column);
-    product.feed(tile, block, column);
-  }
   void emit(int tile, std::int64_t block, char* column, const bool* wanted) {
     product.emit(tile, block, column, wanted);
     if (non_finite) non_finite->spread(tile, block, column);

@@ -97,6 +97,8 @@ void Stages::add(const plan::Action& planned, Stage& stage) {
     action.keyed = &worker_.keyed(group->reduction);
     action.reducer = &worker_.kernels.reducer(group->reduction);
   }
+  if (const auto* feed = std::get_if<plan::Feed>(&planned))
+    action.feeder = std::make_unique<Feeder>(sweep_, *feed, worker_.plan);
   if (action.reducer) action.taker = stage.takers++;
   if (const auto* append = std::get_if<plan::Append>(&planned))
     appender_ = std::make_unique<Appender>(worker_, *append);
@@ -137,6 +139,7 @@ void Stages::begin(const Binding& binding) {
   slab_states_.reserve(binding.slabs() * slab_state_bytes_);
   for (const Action& action : actions_) {
     if (action.whole) action.whole->begin(replicated);
+    if (action.feeder) action.feeder->begin(binding, worker_.team.own_tiles().begin);
     const auto* group = std::get_if<plan::Group>(action.planned);
     // Merged scatters are neighbours that share a table.
     if (group && (&action == actions_.data() || (&action)[-1].keyed != action.keyed)) {
@@ -382,6 +385,8 @@ void Stages::run_actions(Workspace& workspace, const Binding& binding, const Sta
                          TileId tile, std::int64_t number, kernel::Block& block) const {
   if (binding.expands()) binding.expand(workspace, tile, &stage - stages_.data(), block);
   if (stage.takers > 0) find_takers(workspace, stage, tile, block);
+  for (std::size_t i = stage.first_action; i < stage.end_action; ++i)
+    if (actions_[i].feeder) actions_[i].feeder->clear(block);
   for (std::size_t i = stage.first_action; i < stage.end_action; ++i) {
     const Action& action = actions_[i];
     workspace.run(workspace.first_trap && workspace.first_trap.stage < std::int64_t(i), [&] {
@@ -419,8 +424,8 @@ void Stages::run_action(Workspace& workspace, const Action& action, TileId tile,
                           reinterpret_cast<const std::int64_t*>(keys) + taken);
       },
       [&](const plan::Append&) { appender_->add(own_tile, box, workspace.columns.data()); },
-      [&](const plan::Feed& feed) {
-        action.product->feed(own_tile, number, workspace.columns[feed.column.value]);
+      [&](const plan::Feed&) {
+        action.feeder->feed(*action.product, own_tile, number, box, block);
       },
       [&](const plan::Emit& emit) {
         const char* const wanted = emit.wanted ? workspace.columns[emit.wanted->value] : nullptr;

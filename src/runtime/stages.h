@@ -6,6 +6,7 @@
 #include "base/ids.h"
 #include "runtime/appender.h"
 #include "runtime/binding.h"
+#include "runtime/feeder.h"
 
 namespace tessel::runtime {
 
@@ -42,6 +43,7 @@ class Stages {
     const kernel::Reducer* reducer = nullptr;  // Of either.
     std::size_t taker = 0;                     // Its place among those of the stage.
     BoundProduct* product = nullptr;           // For the current run.
+    std::unique_ptr<Feeder> feeder;
   };
   /// A reduction that kernels accumulate.
   struct InLanes {

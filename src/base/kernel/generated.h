@@ -98,6 +98,17 @@ inline void prefetch_ahead(const T* first) {
   prefetch<kElements>((const T*)((const char*)first + kBytesAhead));
 }
 
+/// Notices a NaN or an infinity for one addition an element, and may take an overflow for one.
+template <class Real>
+struct Doubt {
+  bool is_raised() const {
+    Real all = 0;
+    for (const Real total : at) all += total;
+    return !__builtin_isfinite(all);
+  }
+  Real at[kLanes] = {};
+};
+
 /// From one operand's element to another's, at the block's first position.
 template <class T, int Rank>
 inline int64_t bytes_apart(const Block& block, int to, int from) {

@@ -46,6 +46,26 @@ struct Panel {
   bool wide = false;                          // Minors have 32 bits rather than 16.
 };
 
+/// A block of a vector that lies in an array with gaps between its rows, or in a pair of such.
+struct VectorInPlace {
+  const uint16_t* places;  // Of each element, from the first.
+  const char* parts[2];
+};
+
+/// Stands for a pointer to its elements.
+template <class Vector, int kParts>
+struct InPlace : VectorInPlace {
+  Vector operator[](size_t i) const {
+    constexpr size_t kBytes = sizeof(Vector) / kParts;
+    Vector element;
+    for (int part = 0; part < kParts; ++part)
+      __builtin_memcpy(reinterpret_cast<char*>(&element) + part * kBytes,
+                       parts[part] + places[i] * kBytes, kBytes);
+    return element;
+  }
+  void operator+=(size_t count) { places += count; }
+};
+
 /// One call's share of a product (plan::Product).
 struct ProductCall {
   const Panel* panels;
@@ -116,9 +136,12 @@ class PanelLoops {
 
   /// The state at each nonzero's minor takes it, with its line's element of the vector.
   void across(const Vector* __restrict vector, State* __restrict states) {
-    for (uint32_t l = 0; l < panel_.lines; ++l)
-      across_line(at_.lines[l], vector[panel_.first_major + at_.lines[l].major], states);
-    across_rest(vector, states);
+    across_all(vector, states);
+  }
+  /// The same for a panel without bands.
+  template <int kParts>
+  void across(InPlace<Vector, kParts> vector, State* __restrict states) {
+    across_all(vector, states);
   }
 
   /// `along`, and then the loops of `back` across, fed with `between(major)`. It takes the terms in
@@ -174,10 +197,16 @@ class PanelLoops {
     });
   }
 
-  void across_rest(const Vector* __restrict vector, State* __restrict states) {
+  void across_all(auto vector, State* states) {
+    for (uint32_t l = 0; l < panel_.lines; ++l)
+      across_line(at_.lines[l], vector[panel_.first_major + at_.lines[l].major], states);
+    across_rest(vector, states);
+  }
+
+  void across_rest(auto vector, State* __restrict states) {
     vector += panel_.first_major;
     const size_t first = panel_.first_minor;
-    across_bands(vector, states);
+    if constexpr (requires { *vector; }) across_bands(vector, states);
     for (uint32_t s = 0; s < panel_.slices; ++s) {
       Vector elements[kLanes];
       TESSEL_EACH_LANE(k, kLanes) elements[k] = vector[at_.slices[s].majors[k]];
@@ -190,7 +219,7 @@ class PanelLoops {
     const uint16_t* majors = at_.points;
     in_steps(panel_.points, [&]<int kCount>() {
       scatter<kCount>(at_.minors, first, states,
-                      [&](int k) -> const Vector& { return vector[majors[k]]; });
+                      [&](int k) -> decltype(auto) { return vector[majors[k]]; });
       majors += kCount;
     });
   }
@@ -365,6 +394,14 @@ inline void multiply_panels(const Steps& steps, const ProductCall& call) {
     else
       loops.across(vector, states);
   });
+}
+
+template <int kParts, class Steps>
+inline void multiply_in_place(const Steps& steps, const ProductCall& call) {
+  const InPlace<typename Steps::Vector, kParts> vector{
+      *reinterpret_cast<const VectorInPlace*>(call.vector)};
+  auto* states = reinterpret_cast<typename Steps::State*>(call.states);
+  for_each_panel(steps, call, [&](auto loops) { loops.across(vector, states); });
 }
 
 /// A fused normal product, such as A'(b - A x), in one reading of panels whose lines are whole

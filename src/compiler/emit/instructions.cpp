@@ -105,6 +105,10 @@ class Speller {
     return writer_.copy(address(store.element), value(store.value), store.value.type);
   }
   std::string spell(const loops::WriteColumn& write) {
+    if (write.is_doubt) {
+      text_.doubts[write.column.value] = write.value.type;
+      return fmt::format("doubt{}.at[l] += {};\n", write.column.value, value(write.value));
+    }
     return writer_.copy(address(write.column), value(write.value), write.value.type);
   }
 

@@ -9,14 +9,15 @@ namespace tessel::emit {
 /// A nest's instructions as C++ for position `x` of a row, in lane `l`, and all that this names.
 struct NestText {
   std::string per_call, per_row, per_index;
-  std::string limits;                   // Calls that narrow a kernel::Interval.
-  std::set<VariableId> variables;       // Of the frame.
-  std::set<std::uint32_t> operands;     // The row starts at aN, and goes on by stepN.
-  std::set<std::uint32_t> in_place;     // Those of which a function changes only a part, perhaps.
-  std::set<std::uint32_t> columns;      // The row starts at cN.
-  std::map<std::uint32_t, Type> lanes;  // Named lanesN.
-  std::vector<Sifter> sifters;          // Their states are among the lanes.
-  std::vector<std::string> inputs;      // Of an ir::Lines, whose loops take them into a state.
+  std::string limits;                    // Calls that narrow a kernel::Interval.
+  std::set<VariableId> variables;        // Of the frame.
+  std::set<std::uint32_t> operands;      // The row starts at aN, and goes on by stepN.
+  std::set<std::uint32_t> in_place;      // Those of which a function changes only a part, perhaps.
+  std::set<std::uint32_t> columns;       // The row starts at cN.
+  std::map<std::uint32_t, Type> lanes;   // Named lanesN.
+  std::map<std::uint32_t, Type> doubts;  // By column. They are kept in lanes too, named doubtN.
+  std::vector<Sifter> sifters;           // Their states are among the lanes.
+  std::vector<std::string> inputs;       // Of an ir::Lines, whose loops take them into a state.
   std::optional<loops::CallInLanes> call;  // `per_index` computes only its operands.
   std::string interior, interior_limits;   // As in loops::Interior, if there is one.
   /// Where this is in scope, the remembered values of `piece_size` positions from `piece` on

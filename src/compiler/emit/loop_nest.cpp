@@ -58,6 +58,8 @@ class NestWriter {
     std::string code;
     for (const auto& [i, type] : nest_.lanes)
       code += fmt::format("tk::at<decltype(lanes{0})>(block->lanes[{0}]) = lanes{0};\n", i);
+    for (const auto& [i, type] : nest_.doubts)
+      code += fmt::format("*block->columns[{0}] |= doubt{0}.is_raised();\n", i);
     return code;
   }
 
@@ -127,6 +129,8 @@ class NestWriter {
     for (const auto& [i, type] : nest_.lanes)
       code +=
           fmt::format("auto lanes{0} = tk::at<{1}>(block->lanes[{0}]);\n", i, writer_.type(type));
+    for (const auto& [i, type] : nest_.doubts)
+      code += fmt::format("tk::Doubt<{}> doubt{};\n", writer_.type(type), i);
     return code;
   }
 
@@ -180,7 +184,7 @@ class NestWriter {
   /// The lead reads its arrays unshifted. A wrong distance would only waste the prefetch.
   std::string elements_to_lead(std::uint32_t operand) const {
     const std::vector<plan::Subscript>& subscripts = operands_.list()[operand].access.subscripts;
-    std::string sum = "0";
+    std::string sum = fmt::format("view{}.to_source", operand);
     for (int d = 0; d <= last_ && d < std::ssize(subscripts); ++d)
       sum += fmt::format(" + (block->to_lead[{0}] - int64_t({1})) * view{2}.step[{0}]", d,
                          int(subscripts[d].offset.constant), operand);
@@ -226,7 +230,8 @@ class NestWriter {
   std::string row(const std::string& body, const std::string& interior,
                   const char* has_failed) const {
     const std::string find = interior.empty() ? "" : find_interior(region_, nest_.interior_limits);
-    if (!nest_.lanes.empty()) return find + row_in_lanes(body, interior, has_failed);
+    if (!nest_.lanes.empty() || !nest_.doubts.empty())
+      return find + row_in_lanes(body, interior, has_failed);
     if (interior.empty()) return row_in_strips(body, has_failed);
     return fmt::format(
         "{}const int64_t from = tk::max(start, inner.begin), to = tk::max(from, inner.end);\n"

@@ -10,6 +10,8 @@
 #include "compiler/emit/reducers.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/reduction_traits.h"
+#include "compiler/ir/walk.h"
+#include "compiler/loops/feeds.h"
 
 namespace tessel::emit {
 namespace {
@@ -28,7 +30,8 @@ class ProductWriter {
  public:
   explicit ProductWriter(Writer& writer) : writer_(writer), program_(writer.program) {}
 
-  plan::Product write(const Product& product) {
+  /// `parts` is as `parts_in_place` gives it.
+  plan::Product write(const Product& product, std::size_t parts) {
     plan::Product out = product.info;
     const tree::Reduction& reduction = declaration(product);
     const Type& state = writer_.type_of(reduction.state);
@@ -39,6 +42,9 @@ class ProductWriter {
     const std::string steps = set_up(product) + steps_of(product, "steps");
     out.along = kernel(steps + "tk::multiply_panels<tk::Direction::along>(steps, *block);\n");
     out.across = kernel(steps + "tk::multiply_panels<tk::Direction::across>(steps, *block);\n");
+    if (parts > 0)
+      out.across_in_place =
+          kernel(steps + fmt::format("tk::multiply_in_place<{}>(steps, *block);\n", parts));
     if (out.fusion) out.fusion->kernel = kernel(fused(product));
     if (out.inspected) add_checks(out);
     return out;
@@ -140,12 +146,32 @@ class ProductWriter {
   std::map<std::string, plan::KernelId> kernels_;
 };
 
+/// For each product whose vector may lie in a pair of arrays, or in one with gaps: in how many.
+std::map<ProductId, std::size_t> parts_in_place(const Program& program) {
+  std::map<ProductId, std::size_t> counts;
+  for_each_statement(program, [&](const Statement& statement) {
+    const auto* sweep = statement.as<Sweep>();
+    if (!sweep) return;
+    for (const std::span<const Task> stage : stages_of(*sweep))
+      for (const Task& task : stage) {
+        const auto* feed = std::get_if<Feed>(&task.work);
+        if (!feed || !loops::is_fed_in_place(program, sweep->region, stage, *feed)) continue;
+        const std::vector<Expr> parts = loops::parts_of(*feed);
+        if (parts.size() > 1 ||
+            (sweep->region.rank() > 1 && program.arrays[array_of(parts[0])].info.has_near_shifts()))
+          counts[feed->product] = parts.size();
+      }
+  });
+  return counts;
+}
+
 }  // namespace
 
 void write_products(Writer& writer) {
   ProductWriter products(writer);
-  for (const Product& product : writer.program.products)
-    writer.plan.products.add(products.write(product));
+  std::map<ProductId, std::size_t> parts = parts_in_place(writer.program);
+  for (const ProductId id : writer.program.products.ids())
+    writer.plan.products.add(products.write(writer.program.products[id], parts[id]));
 }
 
 }  // namespace tessel::emit

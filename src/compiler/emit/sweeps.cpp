@@ -6,10 +6,24 @@
 #include "compiler/emit/loop_nest.h"
 #include "compiler/emit/support.h"
 #include "compiler/ir/walk.h"
+#include "compiler/loops/feeds.h"
 #include "compiler/loops/loops.h"
 
 namespace tessel::emit {
 namespace {
+
+void name_fed_operands(const Program& program, const Region& region, std::span<const Task> tasks,
+                       const Operands& operands, std::vector<plan::Action>& actions) {
+  for (const Task& task : tasks) {
+    const auto* feed = std::get_if<Feed>(&task.work);
+    if (!feed || !loops::is_fed_in_place(program, region, tasks, *feed)) continue;
+    for (plan::Action& action : actions)
+      if (auto* planned = std::get_if<plan::Feed>(&action);
+          planned && planned->product == feed->product)
+        for (const Expr& part : loops::parts_of(*feed))
+          planned->operands.push_back(operands.find(part).operand);
+  }
+}
 
 void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
   const loops::Pipeline pipeline = loops::pipeline_for(writer.program, sweep);
@@ -30,6 +44,7 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
     std::ranges::copy(stage->before, std::back_inserter(written.actions));
     std::ranges::for_each(stage->nests, add_kernel);
     std::ranges::copy(stage++->after, std::back_inserter(written.actions));
+    name_fed_operands(writer.program, sweep.region, tasks, operands, written.actions);
     if (const auto* append = std::get_if<Append>(&tasks[0].work)) {
       auto& action = std::get<plan::Append>(written.actions.back());
       if (append->if_few) action.if_few = writer.slot(*append->if_few);

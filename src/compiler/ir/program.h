@@ -179,9 +179,10 @@ struct Sweep {
   /// decides.
   std::optional<Expr> anchor;
   Sharing sharing = Sharing::by_layout;
-  std::vector<plan::Skew> skews;  // By stage. None means one stage that follows the blocks.
-  std::vector<Task> tasks;        // By rising stages.
-  std::vector<int> ordered;       // If it is shared `in_order`; as in plan::Sweep.
+  std::vector<plan::Skew> skews;         // By stage. None means one stage that follows the blocks.
+  std::vector<Task> tasks;               // By rising stages.
+  std::vector<int> ordered;              // If it is shared `in_order`; as in plan::Sweep.
+  std::set<ArrayId> replayed, fleeting;  // Likewise.
 };
 
 /// See plan/private_loop.h. The passes leave it as it is.

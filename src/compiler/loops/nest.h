@@ -39,6 +39,7 @@ struct ReadColumn {
 struct WriteColumn {
   ColumnId column;
   Expr value;
+  bool is_doubt = false;  // It only notes whether the value is finite, as plan::Feed::doubt says.
 };
 /// The last instruction of its nest. It fills the column with the results of a call that
 /// ir::can_loop_in_lanes, several indices at a time.

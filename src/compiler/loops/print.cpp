@@ -19,7 +19,8 @@ std::string print(const ir::Program& program, const Instruction& instruction) {
         return fmt::format("column {} = {}, in lanes", s.column.value, show(s.value));
       },
       [&](const WriteColumn& s) {
-        return fmt::format("column {} = {}", s.column.value, show(s.value));
+        return fmt::format("column {} {} {}", s.column.value, s.is_doubt ? "doubts" : "=",
+                           show(s.value));
       },
       [&](const Accumulate& s) {
         return fmt::format("accumulate {} ({}) in lanes {}", show(s.reduction), show(s.inputs),

@@ -4,6 +4,7 @@
 #include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
+#include "compiler/loops/feeds.h"
 #include "compiler/loops/loops.h"
 #include "compiler/loops/wanted_rows.h"
 
@@ -12,8 +13,9 @@ namespace {
 
 class StageTranslator {
  public:
-  StageTranslator(const ir::Program& program, Pipeline& pipeline)
-      : program_(program), pipeline_(pipeline) {}
+  StageTranslator(const ir::Program& program, const ir::Region& region,
+                  std::span<const ir::Task> tasks, Pipeline& pipeline)
+      : program_(program), region_(region), tasks_(tasks), pipeline_(pipeline) {}
 
   void add(const ir::Task& task) {
     // Loads outside branches vectorise best.
@@ -23,12 +25,12 @@ class StageTranslator {
     mask_.reset();
   }
 
-  Stage finish(std::span<const ir::Task> tasks) && {
+  Stage finish() && {
     for (plan::Action& action : stage_.before) {
       auto& emit = std::get<plan::Emit>(action);
-      const std::optional<Expr> wanted = wanted_rows(program_, tasks, emit.product);
+      const std::optional<Expr> wanted = wanted_rows(program_, tasks_, emit.product);
       if (!wanted) continue;
-      StageTranslator own(program_, pipeline_);
+      StageTranslator own(program_, region_, tasks_, pipeline_);
       ir::for_each_read(*wanted, [&](const Expr& element, bool) { own.load(element); });
       emit.wanted = own.column(*wanted);
       stage_.row_masks.push_back({.per_index = std::move(own.code_)});
@@ -166,10 +168,23 @@ class StageTranslator {
   }
 
   void add(const ir::Feed& feed) {
-    stage_.after.push_back(plan::Feed{feed.product, column(feed.value)});
+    plan::Feed action{feed.product, is_fed_in_place(program_, region_, tasks_, feed)
+                                        ? pipeline_.columns.add(feed.value.type)
+                                        : column(feed.value)};
+    const std::vector<Expr> parts = parts_of(feed);
+    const Type& type = parts[0].type;
+    if (program_.products[feed.product].info.inspected && type.is_float() &&
+        is_fed_in_place(program_, region_, tasks_, feed)) {
+      action.doubt = pipeline_.columns.add(Type::boolean());
+      const Expr all = parts.size() == 1 ? parts[0] : ir::apply(ir::Op::add, type, parts);
+      append(WriteColumn{*action.doubt, let(all), true});
+    }
+    stage_.after.push_back(std::move(action));
   }
 
   const ir::Program& program_;
+  const ir::Region& region_;
+  std::span<const ir::Task> tasks_;
   Pipeline& pipeline_;
   Stage stage_;
   Code code_;
@@ -185,9 +200,9 @@ Pipeline translate(const ir::Program& program, const ir::Sweep& sweep) {
   Pipeline pipeline;
   pipeline.first_local = pipeline.next_local = program.source.variables.size();
   for (const std::span<const ir::Task> tasks : stages_of(sweep)) {
-    StageTranslator stage(program, pipeline);
+    StageTranslator stage(program, sweep.region, tasks, pipeline);
     for (const ir::Task& task : tasks) stage.add(task);
-    pipeline.stages.push_back(std::move(stage).finish(tasks));
+    pipeline.stages.push_back(std::move(stage).finish());
   }
   return pipeline;
 }

@@ -39,12 +39,12 @@ TESSEL_MEMBERS(Compute, kernel)
 TESSEL_MEMBERS(Accumulate, reduction, inputs)
 TESSEL_MEMBERS(Group, reduction, inputs, target, key)
 TESSEL_MEMBERS(Lines, reduction, target, kept, reduced, element_bytes, fold, scan, check)
-TESSEL_MEMBERS(Feed, product, column)
+TESSEL_MEMBERS(Feed, product, column, operands, doubt)
 TESSEL_MEMBERS(Support, kind, parts, number)
 TESSEL_MEMBERS(Append, array, values, positions, adds, replaces, if_few, support)
 TESSEL_MEMBERS(Emit, product, column, wanted)
 TESSEL_MEMBERS(Skew, ahead, on_ghosts, seam_below, seam_above, at_edges)
-TESSEL_MEMBERS(Stage, skew, actions, in_lanes, when)
+TESSEL_MEMBERS(Stage, skew, actions, in_lanes, when, stores)
 TESSEL_MEMBERS(Listed, dimension, indices)
 TESSEL_MEMBERS(Rows::Dimension, follows, least_shift, most_shift, bounds, picked_by, is_walked)
 TESSEL_MEMBERS(LegOf<Slot>, first, end, downward)
@@ -56,7 +56,7 @@ TESSEL_MEMBERS(PrivateLoop, region, rank, kernel, operands, results, trips, oute
                can_fail, legs, recurrence, holds_recurrence)
 TESSEL_MEMBERS(Fetching, arrays, done)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, sharing, operands, columns, stages, can_fail, listed,
-               ordered, fetching)
+               ordered, fetching, replayed, fleeting)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
                span, is_queried, size_origins, keeps_zero_signs, is_temporary, far_shifts, watch,
                stays_transposed)
@@ -64,8 +64,9 @@ TESSEL_MEMBERS(Strand, offset, parts, part)
 TESSEL_MEMBERS(Reduction, name, commutative, state_bytes, result_bytes, input_bytes, lanes_bytes,
                strands, at_owners, exact, only_counts, result_is_state, can_fail, result, span)
 TESSEL_MEMBERS(Product::Fusion, back, operands, kernel)
-TESSEL_MEMBERS(Product, matrix, transposed, reduction, lanes, vector_bytes, along, across, scales,
-               sums_doubles, fusion, inspected, factors, repeats, meets_zeros, first_trip, span)
+TESSEL_MEMBERS(Product, matrix, transposed, reduction, lanes, vector_bytes, along, across,
+               across_in_place, scales, sums_doubles, fusion, inspected, factors, repeats,
+               meets_zeros, first_trip, span)
 TESSEL_MEMBERS(Check::Value, at, type, format)
 TESSEL_MEMBERS(Check, message, has_bounds, span, values)
 TESSEL_MEMBERS(TextPiece, literal, slot, type, format)

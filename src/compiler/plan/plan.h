@@ -105,8 +105,9 @@ struct Product {
   int lanes = 1;  // So many vectors go side by side, each with states and results of its own.
   std::uint32_t vector_bytes = 0;
   KernelId along, across;
-  std::optional<ArrayId> scales;  // The kernels' operand, over the result's region.
-  bool sums_doubles = false;      // States are f64s, or pairs of them, that just add up.
+  std::optional<KernelId> across_in_place;  // Its vector is a kernel::VectorInPlace.
+  std::optional<ArrayId> scales;            // The kernels' operand, over the result's region.
+  bool sums_doubles = false;                // States are f64s, or pairs of them, that just add up.
 
   /// A fused normal product: the transposed product `back` will be fed a function of y and of the
   /// operands, which are over A's rows. The operator may do both in one reading of A, by `kernel`.

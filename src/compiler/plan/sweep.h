@@ -125,6 +125,10 @@ struct Lines {
 struct Feed {
   ProductId product;
   ColumnId column;
+  /// If there are any, the kernels leave the column empty. The vector is this operand, or the pair.
+  std::vector<std::uint32_t> operands;
+  /// If there is one, they set its first byte unless the block surely has no NaN and no infinity.
+  std::optional<ColumnId> doubt;
 };
 
 /// Fills a column with the block of a product's result. The sweep covers that side's region.
@@ -178,6 +182,7 @@ struct Stage {
   /// If there is one, the stage runs only when this bool is true. It then has only kernels, which
   /// read and write at their own index.
   std::optional<Slot> when;
+  std::vector<Action> stores;  // If the sweep may be replayed: what makes just its stores.
 };
 
 /// One of a sweep's dimensions counts the entries of a ListPattern, which has these `indices`. An
@@ -219,6 +224,12 @@ struct Sweep {
   std::optional<Listed> listed;
   std::vector<int> ordered;  // The dimensions along which one result takes its elements.
   std::optional<Fetching> fetching;
+
+  /// It may run on windows of these arrays, which are all that its stages without a `when` store,
+  /// and make its stores again in its next run (runtime/replay.h).
+  std::vector<ArrayId> replayed;
+  /// These only pass between its stages, so it may keep just a window of each (runtime/windows.h).
+  std::vector<ArrayId> fleeting;
 };
 
 }  // namespace tessel::plan

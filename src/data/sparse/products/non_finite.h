@@ -29,6 +29,7 @@ class NonFinite {
   /// Finds which results must be NaN, and returns whether the vector has any cause. Collective.
   bool prepare(collectives::Team& team, const ForEachTile& for_each_tile);
   void skip() { lanes_.clear(); }
+  bool spreads() const { return !lanes_.empty(); }
   /// Changes a block of the result, as the last `prepare` or `skip` says.
   void spread(int tile, std::int64_t block, char* column) const;
 

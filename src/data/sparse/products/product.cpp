@@ -98,6 +98,20 @@ void Product::feed(int tile, std::int64_t block, const char* column) {
   }
 }
 
+bool Product::feed_in_place(int tile, std::int64_t block, const kernel::VectorInPlace& vector) {
+  Tile& own = tiles_[tile];
+  if (!arithmetic_.across_in_place || fetches() || !feeds_home_) return false;
+  if (own.shard.home.blocks() == 0) return true;
+  const std::span<const Panel> panels = own.shard.home.of_block(block);
+  if (block != own.next_block || std::ranges::binary_search(own.shard.interior, block) ||
+      own.waiting.contains(block + 1) || std::ranges::any_of(panels, &Panel::bands))
+    return false;
+  run(arithmetic_.across_in_place, panels, reinterpret_cast<const char*>(&vector),
+      reduce_->leaves(tile), scales_in_slots(tile));
+  ++own.next_block;
+  return true;
+}
+
 void Product::multiply(const ForEachTile& for_each_tile, const Fusion& fusion) {
   emitted_again_ |= std::exchange(emissions_, 0) > 1;
   for (int tile = 0; Tile & own : tiles_) {
@@ -197,7 +211,7 @@ void Product::work_ahead() {
     for (bool first = true; const std::int64_t block : tiles_[tile].shard.interior) {
       if (fetch_->has_arrived()) return;
       if (std::exchange(first, false)) tiles_[tile].slots = fetch_->take_own(tile);
-      compute(tile, block, kept(tile, block));
+      compute(tiles_[tile].slots, tile, block, kept(tile, block));
       tiles_[tile].is_kept[block] = true;
     }
   }
@@ -210,7 +224,8 @@ char* Product::kept(int tile, std::int64_t block) {
   return tiles_[tile].kept.data() + block * block_bytes;
 }
 
-void Product::compute(int tile, std::int64_t block, char* column, const bool* wanted) {
+void Product::compute(const char* slots, int tile, std::int64_t block, char* column,
+                      const bool* wanted) {
   Tile& own = tiles_[tile];
   const std::size_t count = result_side().owners[tile].sizes[block];
   thread_local Buffer scratch;
@@ -225,7 +240,7 @@ void Product::compute(int tile, std::int64_t block, char* column, const bool* wa
     if (wanted)
       panels =
           own.prunings[block].panels_for(panels, own.shard.home.element_bytes(), {wanted, count});
-    run(arithmetic_.along, panels, own.slots, states,
+    run(arithmetic_.along, panels, slots, states,
         has_scales_ ? scales_.block(tile, block) : nullptr);
   }
   if (arithmetic_.finalize) arithmetic_.finalize(states, column, count);
@@ -236,8 +251,17 @@ void Product::emit(int tile, std::int64_t block, char* column, const bool* wante
   const std::size_t bytes = result_side().owners[tile].sizes[block] * arithmetic_.result_bytes;
   if (own.is_kept[block]) return void(std::memcpy(column, kept(tile, block), bytes));
   own.is_kept[block] = keeps(tile);
-  compute(tile, block, column, own.is_kept[block] ? nullptr : wanted);
+  compute(own.slots, tile, block, column, own.is_kept[block] ? nullptr : wanted);
   if (own.is_kept[block]) std::memcpy(kept(tile, block), column, bytes);
+}
+
+std::optional<std::span<const char>> Product::slots_to_keep(int tile) const {
+  if (!emits_home_ || reduce_ || has_scales_) return std::nullopt;
+  return std::span(tiles_[tile].slots, fed_side().slots(tile) * arithmetic_.vector_bytes);
+}
+
+void Product::emit_from(const char* slots, int tile, std::int64_t block, char* column) {
+  compute(slots, tile, block, column);
 }
 
 void Product::settle() {

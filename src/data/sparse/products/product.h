@@ -26,6 +26,7 @@ struct Arithmetic {
   scatter::Combiner states;
   /// Empty if a state is its own result.
   std::function<void(const char* states, char* results, std::int64_t count)> finalize;
+  kernel::ProductKernel across_in_place = nullptr;
 };
 
 /// A dense array over one side of an operator, copied to where the kernels want it. It is copied
@@ -73,6 +74,8 @@ class Product {
   void begin_feed(Last last = Last::finished_with, const dense::Array* scales = nullptr);
   /// Fastest in rising order of blocks. Any that comes early is copied, and waits its turn.
   void feed(int tile, std::int64_t block, const char* column);
+  /// The same without a column. Returns false, having done nothing, if it needs one.
+  bool feed_in_place(int tile, std::int64_t block, const kernel::VectorInPlace& vector);
 
   /// A promise that `back`, the transposed product, will next be fed a function of each row's
   /// result and the operands. `kernel` then does both in one reading of the matrix, which changes
@@ -91,6 +94,11 @@ class Product {
   void begin_emit(const ForEachTile& for_each_tile);
   /// With `wanted`, a bool for each element, the others may get any value.
   void emit(int tile, std::int64_t block, char* column, const bool* wanted = nullptr);
+
+  /// What a tile needs to emit this result again after the next has come: its slots of the vector.
+  /// Nothing if it needs more than those.
+  std::optional<std::span<const char>> slots_to_keep(int tile) const;
+  void emit_from(const char* slots, int tile, std::int64_t block, char* column);
 
   /// Completes what the team still holds of this product, so that it can be destroyed in mid-job.
   void settle();
@@ -119,7 +127,8 @@ class Product {
   void multiply_displaced(int tile, bool with_whole_rows);
   void multiply_fused(int tile, const Fusion& fusion);
   void work_ahead();
-  void compute(int tile, std::int64_t block, char* column, const bool* wanted = nullptr);
+  void compute(const char* slots, int tile, std::int64_t block, char* column,
+               const bool* wanted = nullptr);
   bool keeps(int tile) const;
   char* kept(int tile, std::int64_t block);
   /// Whether the slots of the vector are needed this time.
