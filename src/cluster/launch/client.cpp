@@ -1,6 +1,7 @@
 #include "cluster/launch/client.h"
 
 #include "base/encoding.h"
+#include "base/thresholds.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/ledger.h"
 #include "cluster/launch/publishing.h"
@@ -35,6 +36,7 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job,
                            .pause_limit_s = request.pause_limit.count(),
                            .save_period_s = request.save_period.count(),
                            .archive_period_s = request.archive_period.count(),
+                           .fan_out = threshold(protocol::JobTerms().fan_out, 2),
                            .iterations = request.expected_iterations,
                            .payload = encoding::encode(job),
                            .hash = terms_hash(request),

@@ -75,6 +75,33 @@ void Mesh::send(const protocol::Peer& to, protocol::Message message) {
 void Mesh::send_waiting(Line& line) {
   for (const std::string& frame : *line.waiting) line.links.front()->send(frame);
   line.waiting.reset();
+  line.parted = Line::Parted::neither;
+}
+
+void Mesh::hang_up(const protocol::Peer& peer) {
+  const auto found = lines_.find(peer);
+  if (found == lines_.end() || found->second.waiting || found->second.links.size() > 1) return;
+  Line& line = found->second;
+  line.links.front()->send("");
+  line.waiting.emplace();
+  line.parted = Line::Parted::this_end;
+}
+
+void Mesh::hear_farewell(const protocol::Peer& peer) {
+  Line& line = lines_.at(peer);
+  if (line.parted == Line::Parted::this_end) return part_from(peer);
+  hang_up(peer);
+  if (line.parted == Line::Parted::neither) return lose(peer);
+  line.parted = Line::Parted::both;
+  line.has_spoken = false;  // So its next call is no sign of a loss.
+}
+
+void Mesh::part_from(protocol::Peer peer) {
+  std::vector<std::string> waiting = std::move(*lines_.extract(peer).mapped().waiting);
+  if (waiting.empty()) return;
+  dial(peer);
+  if (!lines_.contains(peer)) return lose(peer);
+  lines_[peer].waiting = std::move(waiting);
 }
 
 std::vector<protocol::Peer> Mesh::look_up() {
@@ -92,7 +119,8 @@ std::vector<protocol::Peer> Mesh::look_up() {
 
 bool Mesh::flushed() const {
   return std::ranges::all_of(lines_, [](auto& entry) {
-    return !entry.second.waiting && entry.second.links.front()->queued_bytes() == 0;
+    const Line& line = entry.second;
+    return (!line.waiting || line.waiting->empty()) && line.links.front()->queued_bytes() == 0;
   });
 }
 
@@ -146,6 +174,7 @@ void Mesh::greeted(Links::iterator stranger, const std::string& greeting) {
 void Mesh::listen_to(net::Connection& connection, const protocol::Peer& peer) {
   connection.handle({.on_frame =
                          [this, peer](std::string frame) {
+                           if (frame.empty()) return hear_farewell(peer);
                            std::optional<protocol::Message> message = protocol::decode(frame);
                            if (!message) return lose(peer);
                            lines_.at(peer).has_spoken = true;
@@ -153,6 +182,7 @@ void Mesh::listen_to(net::Connection& connection, const protocol::Peer& peer) {
                          },
                      .on_close =
                          [this, peer](const std::string& why) {
+                           if (lines_.at(peer).parted == Line::Parted::both) return part_from(peer);
                            if (why == net::kNoAnswer)
                              back_off(peer);
                            else

@@ -45,6 +45,9 @@ class Mesh final : public protocol::Messenger {
   /// Answers from the last look, so that a slow shared file system never holds up the loop.
   std::vector<protocol::Peer> look_up() override;
 
+  /// Each end sends an empty frame as its last, and keeps what follows for the next connection.
+  void hang_up(const protocol::Peer& peer) override;
+
   /// Whether all that was sent has left this process.
   bool flushed() const;
 
@@ -57,6 +60,8 @@ class Mesh final : public protocol::Messenger {
     /// The frames that wait for this end's own call to go through, until it has.
     std::optional<std::vector<std::string>> waiting;
     bool has_spoken = false;
+    /// Which ends have sent their last frames. Later ones are `waiting`.
+    enum class Parted : std::uint8_t { neither, this_end, both } parted = Parted::neither;
   };
 
   void accept(std::unique_ptr<net::Connection> connection);
@@ -64,6 +69,8 @@ class Mesh final : public protocol::Messenger {
   void dial(const protocol::Peer& peer);
   void send_waiting(Line& line);
   void listen_to(net::Connection& connection, const protocol::Peer& peer);
+  void hear_farewell(const protocol::Peer& peer);
+  void part_from(protocol::Peer peer);
   void back_off(const protocol::Peer& peer);
   void lose(protocol::Peer peer);
   void later(net::Callback callback);

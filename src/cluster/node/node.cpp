@@ -106,6 +106,12 @@ void keep_stop(const OwnFolder& store, const protocol::UnheardStop& stop) try {
 } catch (const std::runtime_error&) {
 }
 
+bool is_in_place(const OwnFolder& store) try {
+  return store.is_at_its_path();
+} catch (const WorldError&) {
+  return false;
+}
+
 /// A thread that waits for a hung disk must not keep a node that has left for ever.
 void exit_soon(ExitStatus status) {
   std::thread([status] {
@@ -312,17 +318,28 @@ class Node {
       return nullptr;
     });
     measure_room();
-    hold_stores();
-    heed_directory([this] {
+    const net::Callback then = [this] {
       reading_mark_ = false;
       if (!status_) disk_.mend();
-    });
+    };
+    const bool looks = is_its_turn_to_look();
+    hold_stores(looks);
+    if (looks) return heed_directory(then);
+    mark_reader_.run([then] { return then; });
   }
 
-  void hold_stores() {
+  /// A look at the job's directory is some 15 requests to a server that all the machines share. So
+  /// in a large job they take turns, as long as they hear their coordinator, which always looks.
+  bool is_its_turn_to_look() const {
+    constexpr int kLooksASecond = 32;
+    const std::uint64_t second = ticks_ / protocol::ticks::second + hash_text(mesh_.self());
+    return second % (1 + machine_.company() / kLooksASecond) == 0;
+  }
+
+  void hold_stores(bool notes_job) {
     for (OwnFolder& lock : locks_)
-      mark_reader_.run([this, &lock]() -> net::Callback {
-        if (directory_.is_lost()) return nullptr;
+      mark_reader_.run([this, &lock, notes_job]() -> net::Callback {
+        if ((!notes_job && is_in_place(lock)) || directory_.is_lost()) return nullptr;
         auto fresh = occupy_again(lock, sees_job_ ? options_.job_directory : "");
         if (!fresh) return nullptr;
         return [&lock, held = std::make_shared<OwnFolder>(std::move(*fresh))] {

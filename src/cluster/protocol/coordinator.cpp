@@ -8,7 +8,7 @@
 
 namespace tessel::protocol {
 
-Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
+Coordinator::Coordinator(Relays& messenger, Takeover takeover)
     : messenger_(messenger),
       job_(std::move(takeover.job)),
       self_(takeover.self),
@@ -40,11 +40,6 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
     hastily_dropped_.insert(takeover.predecessor->hastily_dropped);
     clients_.tell({Event::Kind::failed, iteration_, *takeover.predecessor->failure});
   }
-  // Thousands of handshakes at once would all end together, seconds later, and leave no time for
-  // heartbeats meanwhile. So another is called for each that joins, and some more at every tick.
-  constexpr std::size_t kCalledAtOnce = 200;
-  while (contacts_.size() > kCalledAtOnce)
-    uncalled_.push_back(contacts_.extract(contacts_.begin()).value());
   prepare();
   invite_contacts();
 }
@@ -131,7 +126,6 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   if (hastily_dropped_.erase(peer) > 0 || (leader() && leader()->is_holder(peer)))
     accounts_.note_false_alarm();
   drop(peer, "lost touch with the coordinator");
-  call_more(1);
   contacts_.insert(peer);
   if (!join.profile.caveat.empty()) clients_.tell({Event::Kind::notice, 0, join.profile.caveat});
   if (join.profile.resigned) accounts_.include(*join.profile.resigned);
@@ -302,7 +296,6 @@ void Coordinator::tick() {
     heartbeat(occasion_ <= Occasion::restart && gap > ticks::heartbeat ? gap : 0);
   }
   if (now_ % ticks::call == 0) invite_contacts();
-  call_more(10);
   if (pause_) ++paused_for_;
   if (last_notice_) drain();
   std::visit([this](auto& phase) { tick(phase); }, phase_);
@@ -353,15 +346,6 @@ void Coordinator::invite_contacts() {
   for (const Peer& peer : peers) {
     if (peer == self_ || followers_.contains(peer) || clients_.has(peer)) continue;
     messenger_.send(peer, Invitation{claim()});
-  }
-}
-
-void Coordinator::call_more(int count) {
-  for (; count > 0 && !uncalled_.empty(); uncalled_.pop_back()) {
-    const Peer& peer = uncalled_.back();
-    if (peer == self_ || !contacts_.insert(peer).second) continue;
-    messenger_.send(peer, Invitation{claim()});
-    --count;
   }
 }
 

@@ -22,6 +22,7 @@
 #include "cluster/protocol/crash_loops.h"
 #include "cluster/protocol/leader.h"
 #include "cluster/protocol/networks.h"
+#include "cluster/protocol/relays.h"
 #include "cluster/protocol/salvage.h"
 #include "cluster/protocol/suspects.h"
 #include "cluster/protocol/trials.h"
@@ -57,7 +58,7 @@ struct Takeover {
 /// each failure. Several may exist at once: at most one gets a majority, and the others pause.
 class Coordinator {
  public:
-  Coordinator(Messenger& messenger, Takeover takeover);
+  Coordinator(Relays& messenger, Takeover takeover);
 
   Claim claim() const;
   bool leads() const { return leader() != nullptr; }
@@ -217,7 +218,6 @@ class Coordinator {
   void heartbeat(Ticks least_gap = 0);
   Heartbeat make_heartbeat() const;
   void invite_contacts();
-  void call_more(int count);
 
   // silence.cpp
   int patience_of_probes() const;
@@ -318,7 +318,7 @@ class Coordinator {
   void resign_if_deaf();
   void pause_if_deaf();
 
-  Messenger& messenger_;
+  Relays& messenger_;
   JobTerms job_;  // Its `changes` are those of the last epoch that was led here.
   const Peer self_;
   std::variant<Preparing, Leading, Halting, Ending> phase_;
@@ -336,7 +336,6 @@ class Coordinator {
 
   std::map<Peer, Follower> followers_;
   std::set<Peer> contacts_, stoppers_;
-  std::vector<Peer> uncalled_;  // Contacts whose turn has not come.
   Clients clients_;
   Occasion occasion_;
   Arrivals arrivals_;

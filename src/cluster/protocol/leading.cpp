@@ -44,6 +44,7 @@ void Coordinator::lead(Choice choice) {
   Muster muster{epoch_.number};
   for (const auto& [number, seat] : choice.roster.seats)
     muster.add(followers_.at(seat.peer).profile);
+  messenger_.route(choice.roster);
   phase_.emplace<Leading>(messenger_, clients_, job_, archiving_, pacer_, std::move(choice), now_)
       .muster = muster;
   heartbeat();

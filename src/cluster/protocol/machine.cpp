@@ -8,24 +8,17 @@
 #include "cluster/protocol/timing.h"
 
 namespace tessel::protocol {
-namespace {
-
-template <class... Kinds>
-bool is(const Message& message) {
-  return (std::holds_alternative<Kinds>(message) || ...);
-}
-
-}  // namespace
 
 Machine::Machine(World world, NodeProfile profile, checkpoint::HardState hard_state,
                  std::optional<UnheardStop> earlier_stop, std::uint32_t tag,
                  std::int64_t patience_s)
-    : world_(world),
+    : relays_(world.messenger, profile.peer, std::bind_front(&Machine::take, this)),
+      world_{relays_, world.disk, world.crew},
       profile_(std::move(profile)),
       tag_(tag),
       last_named_(StoreId{tag} << 32),
       patience_s_(patience_s),
-      member_(world, profile_.peer, std::move(hard_state)),
+      member_(world_, profile_.peer, std::move(hard_state)),
       earlier_stop_(std::move(earlier_stop)) {}
 
 const JobTerms* Machine::job() const {
@@ -33,6 +26,10 @@ const JobTerms* Machine::job() const {
 }
 
 void Machine::receive(const Peer& from, Message message) {
+  if (!ended_) relays_.receive(from, std::move(message));
+}
+
+void Machine::take(const Peer& from, Message message) {
   if (ended_) return;
   if (auto* order = std::get_if<Order>(&message)) return member_.obey(*order);
   if (auto* locate = std::get_if<Locate>(&message)) return member_.hear(from, *locate);
@@ -85,9 +82,9 @@ void Machine::receive(const Peer& from, Message message) {
 }
 
 void Machine::redirect(const Peer& asker) {
-  world_.messenger.send(
-      asker, Redirect{.coordinator = silence_ < ticks::recent ? followed_.coordinator : Peer(),
-                      .has_job = job() != nullptr});
+  world_.messenger.send(asker,
+                        Redirect{.coordinator = is_in_touch() ? followed_.coordinator : Peer(),
+                                 .has_job = job() != nullptr});
 }
 
 void Machine::answer(const Peer& from, const Invitation& invitation) {
@@ -107,10 +104,7 @@ void Machine::answer(const Peer& from, const Invitation& invitation) {
 }
 
 void Machine::follow(const Claim& claim) {
-  if (coordinator_ && claim.coordinator != profile_.peer) {
-    coordinator_->give_way(claim.coordinator);
-    coordinator_.reset();
-  }
+  if (coordinator_ && claim.coordinator != profile_.peer) give_way(claim.coordinator);
   member_.leave();
   followed_ = claim;
   silence_ = 0;
@@ -138,6 +132,7 @@ void Machine::obey(Message message) {
 void Machine::hear(const Heartbeat& heartbeat) {
   followed_ = heartbeat.claim;
   joining_ = false;
+  company_ = heartbeat.followers;
   client_ = heartbeat.reception.life;
   if (heartbeat.claim.working) last_heartbeat_ = heartbeat;
   if (heartbeat.computing) profile_.resigned.reset();
@@ -159,6 +154,8 @@ void Machine::take_hint(const Peer& from, const Redirect& hint) {
 
 void Machine::lost(const Peer& peer) {
   if (ended_) return;
+  const Relays::Batch batch(relays_);
+  relays_.lost(peer);
   if (peer == followed_.coordinator) return lose_coordinator("was lost");
   member_.lost(peer);
   if (!coordinator_) return;
@@ -203,16 +200,21 @@ void Machine::lose_coordinator(const std::string& why) {
 void Machine::await_successor(Predecessor predecessor) {
   predecessor_ = std::move(predecessor);
   turn_ = member_.roster().turn_of(member_.seat(), member_.roster().seat_of(followed_.coordinator));
-  followed_ = {};
+  last_followed_ = std::exchange(followed_, {}).coordinator;
   member_.leave();
   until_candidacy_ =
       1 + turn_ * ticks::turn + std::min(turn_, 2) * ticks::calling_all(member_.roster().size());
 }
 
+void Machine::give_way(const Peer& successor) {
+  coordinator_->give_way(successor);
+  coordinator_.reset();
+  relays_.route({});
+}
+
 void Machine::resign() {
   profile_.resigned = coordinator_->resignation();
-  coordinator_->give_way({});
-  coordinator_.reset();
+  give_way({});
   await_successor({});
   turn_ = 1;
   until_candidacy_ = ticks::silence;
@@ -224,6 +226,8 @@ void Machine::note_sleep() {
 
 void Machine::tick() {
   if (ended_) return;
+  const Relays::Batch batch(relays_);
+  relays_.tick();
   member_.tick();
   lookout_.tick(member_.iteration());
   if (profile_.is_leaving && has_served_its_notice()) {
@@ -300,7 +304,8 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
   }
   takeover.contacts.insert(last_heartbeat_.newcomers.begin(), last_heartbeat_.newcomers.end());
   takeover.contacts.merge(seekers_);
-  coordinator_ = std::make_unique<Coordinator>(world_.messenger, std::move(takeover));
+  relays_.route(member_.roster(), last_followed_);
+  coordinator_ = std::make_unique<Coordinator>(relays_, std::move(takeover));
   follow(coordinator_->claim());
 }
 

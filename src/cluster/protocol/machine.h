@@ -42,10 +42,14 @@ class Machine {
   /// It coordinates, and an epoch is at work.
   bool leads() const { return coordinator_ && coordinator_->leads(); }
   bool coordinates() const { return coordinator_ != nullptr; }
+  /// How many nodes follow the other that this one follows, or 0 if it has heard none lately.
+  int company() const { return coordinator_ || !is_in_touch() ? 0 : company_; }
   /// Null unless this node coordinates.
   const Coordinator* coordinator() const { return coordinator_.get(); }
 
  private:
+  bool is_in_touch() const { return !followed_.coordinator.empty() && silence_ < ticks::recent; }
+  void take(const Peer& from, Message message);
   void answer(const Peer& from, const Invitation& invitation);
   void follow(const Claim& claim);
   void obey(Message message);
@@ -58,13 +62,15 @@ class Machine {
   void ask_lookouts();
   void lose_coordinator(const std::string& why);
   void await_successor(Predecessor predecessor);
+  void give_way(const Peer& successor);
   void resign();
   bool has_served_its_notice();
   void seek();
   void coordinate(JobTerms job, std::uint32_t term);
   const JobTerms* job() const;
 
-  World world_;
+  Relays relays_;
+  World world_;  // Its messenger is `relays_`.
   NodeProfile profile_;
   std::uint32_t tag_;
   StoreId last_named_;  // Of the names that it gives to new stores when it coordinates.
@@ -79,13 +85,14 @@ class Machine {
   Claim followed_;  // Its own, if it coordinates. Nobody's while it has no coordinator.
   Heartbeat last_heartbeat_;
   bool joining_ = false;  // Until the first heartbeat.
-  int silence_ = 0;
+  int silence_ = 0, company_ = 0;
   std::int64_t alone_for_ = 0;
   std::set<Peer> hinted_;   // Who has been asked in this tick.
   std::set<Peer> seekers_;  // Who asked lately in vain. One may outrun the client's `SubmitJob`.
   std::optional<JobTerms> handed_job_;  // From a client.
 
   std::optional<Predecessor> predecessor_;
+  Peer last_followed_;
   int turn_ = 0,
       until_candidacy_ = 0;  // Its place in the line of succession, and the ticks to wait.
   bool stopping_ = false;

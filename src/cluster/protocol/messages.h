@@ -151,6 +151,25 @@ struct Underway {
   TESSEL_NO_FIELDS
 };
 
+// Relaying, which the rest of the protocol does not see. See relays.h.
+
+struct Envelope {
+  /// A relay gathers the answers to one question. With `loss` it says that it has lost `from`.
+  enum class Topic : std::uint8_t { other, joining, heartbeat, promise, halt, loss };
+
+  Peer from, to;
+  std::uint64_t number = 0;  // How many messages `from` has sent in envelopes, with this one.
+  std::uint64_t heard = 0;   // How many of the other's it has had.
+  Peer answer_by;            // If `from` chooses the way: a relay, or `to` for none.
+  Topic topic = Topic::other;
+  std::string message;  // Encoded, or empty.
+  TESSEL_FIELDS(from, to, number, heard, answer_by, topic, message)
+};
+struct Bundle {
+  std::vector<Envelope> envelopes;
+  TESSEL_FIELDS(envelopes)
+};
+
 // Preparing an epoch: the first phase of Paxos.
 
 /// End any earlier epoch for good, and say what you have.
@@ -433,7 +452,12 @@ using Message =
                  Ping, Prepare, Promise, Order, Locate, Report, Fault, PrintedLines, Finished, Halt,
                  Halted, End, Attach, Attached, Logged, RequestVote, Memory, Event, EndHeard, Stop,
                  StatusRequest, Status, Underway, Leaving, RoundTrip, StoreRequest, StoreListing,
-                 ArchiveRequest, ArchiveReply, Probe, Unanswered>;
+                 ArchiveRequest, ArchiveReply, Probe, Unanswered, Bundle>;
+
+template <class... Kinds>
+bool is(const Message& message) {
+  return (std::holds_alternative<Kinds>(message) || ...);
+}
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

@@ -274,6 +274,14 @@ void Cluster::note(const std::string& what) const {
 
 void Cluster::observe(const Process& from, const Peer& to, const Message& message) {
   using namespace protocol;
+  if (const auto* bundle = std::get_if<Bundle>(&message)) {
+    for (const Envelope& envelope : bundle->envelopes) {
+      if (envelope.from != from.peer() || (!trace_ && envelope.topic != Envelope::Topic::other))
+        continue;
+      if (const auto inner = decode(envelope.message)) observe(from, envelope.to, *inner);
+    }
+    return;
+  }
   bool routine = std::holds_alternative<Heartbeat>(message) ||
                  std::holds_alternative<HeartbeatReply>(message) ||
                  std::holds_alternative<Logged>(message) ||

@@ -60,6 +60,8 @@ std::vector<Peer> Process::look_up() {
   return peers;
 }
 
+void Process::hang_up(const Peer& peer) { network_.hang_up(*this, peer); }
+
 Peer Network::enter(Process& process) {
   processes_.push_back(&process);
   return directory_[process.host()] = "p" + std::to_string(processes_.size() - 1);
@@ -88,6 +90,7 @@ void Network::send(Process& from, const Peer& to, Message message) {
   if (!one_way_cuts_.empty() && one_way_cuts_.contains({from.host(), find(to)->host()})) return;
   Ends ends{number_of(from.peer()), number_of(to)};
   Link& link = links_[ends];
+  link.is_open = true;
   link.queue.emplace_back(clock_.now(), std::move(message));
   if (std::exchange(link.pumping, true)) return;
   clock_.after(to == from.peer() ? 0us : clock_.about(latency_), [this, ends] { pump(ends); });
@@ -139,17 +142,36 @@ void Network::close_all(Process& dead, bool silently) {
   if (silently) silent_.insert(number);
   for (auto& [ends, link] : links_) {
     if (ends.first != number || ends.second == number) continue;
+    if (!link.is_open && link.queue.empty()) continue;
     if (silently || clock_.one_in(4)) link.queue.clear();
     if (silently || !connects(dead.host(), processes_[ends.second]->host())) continue;
     clock_.after(clock_.about(latency_), [this, ends] { sever({ends.second, ends.first}, true); });
   }
 }
 
+void Network::hang_up(const Process& from, const Peer& to) {
+  const Ends ends{number_of(from.peer()), number_of(to)};
+  const auto close = [this, ends] {
+    Link &forth = links_[ends], &back = links_[{ends.second, ends.first}];
+    const bool are_awake = processes_[ends.first]->awake() && processes_[ends.second]->awake();
+    if (are_awake && forth.queue.empty() && back.queue.empty())
+      forth.is_open = back.is_open = false;
+  };
+  clock_.after(61 * latency_, close);  // The longest round trip.
+}
+
+int Network::connections_of(const Process& process) const {
+  return int(std::ranges::count_if(links_, [&](const auto& one) {
+    const auto& [ends, link] = one;
+    return link.is_open && processes_[ends.first] == &process && processes_[ends.second]->alive();
+  }));
+}
+
 void Network::break_one_connection() {
   std::vector<Ends> open;
   for (const auto& [ends, link] : links_) {
     bool live = processes_[ends.first]->alive() && processes_[ends.second]->alive();
-    if (live && ends.first != ends.second) open.push_back(ends);
+    if (live && link.is_open && ends.first != ends.second) open.push_back(ends);
   }
   if (!open.empty()) sever(open[clock_.below(open.size())], !clock_.one_in(3));
 }

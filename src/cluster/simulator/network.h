@@ -34,6 +34,7 @@ class Process : public protocol::Messenger {
 
   void send(const Peer& to, Message message) override;
   std::vector<Peer> look_up() override;
+  void hang_up(const Peer& peer) override;
 
   virtual void receive(const Peer& from, Message message) = 0;
   virtual void lost(const Peer& peer) = 0;
@@ -67,7 +68,10 @@ class Network {
 
   void send(Process& from, const Peer& to, Message message);
   void close_all(Process& dead, bool silently);
+  /// Once what is under way has arrived, neither end would hear of the other's death.
+  void hang_up(const Process& from, const Peer& to);
   void break_one_connection();
+  int connections_of(const Process& process) const;
 
   void cut(int host, int other, Cut how) { cuts_[std::minmax(host, other)] = how; }
   void mend(int host, int other) { cuts_.erase(std::minmax(host, other)); }
@@ -92,6 +96,7 @@ class Network {
   struct Link {
     std::deque<std::pair<Time, Message>> queue;  // With the time at which each was sent.
     bool pumping = false;
+    bool is_open = false;
   };
 
   void pump(Ends ends);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "base/sockets.h"
 #include "temporary_directory.h"
 
@@ -89,6 +91,34 @@ TEST_F(Meeting, WhatIsMeantForAnEarlierNodeAtTheSameAddressIsNotHeard) {
   call->send(protocol::encode(protocol::Stop{}));
   loop.run();
   EXPECT_EQ(messages, 0);
+}
+
+TEST_F(Meeting, HangingUpLosesNoMessageAndKeepsTheirOrder) {
+  constexpr int kMessages = 600;
+  std::mt19937 chance(1);
+  std::optional<Mesh> meshes[2];
+  std::int64_t heard[2] = {}, sent = 0;
+  for (const int end : {0, 1}) {
+    const auto hear = [&, end](auto&, protocol::Message message) {
+      EXPECT_EQ(std::get<protocol::Logged>(message).lines, heard[end]++);
+      if (heard[0] + heard[1] == 2 * kMessages + 1) loop.stop();
+    };
+    meshes[end].emplace(loop, directory, net::kLoopback, net::PortRange{},
+                        Mesh::Handlers{hear, [&](auto&) { ++losses, loop.stop(); }});
+  }
+  meshes[0]->send(meshes[1]->self(), protocol::Logged{0});
+  net::Wait timer;
+  const net::Callback talk = [&] {
+    if (heard[1] > 0) {
+      meshes[0]->send(meshes[1]->self(), protocol::Logged{sent + 1});
+      if (chance() % 3 == 0) meshes[0]->hang_up(meshes[1]->self());
+      meshes[1]->send(meshes[0]->self(), protocol::Logged{sent++});
+    }
+    if (sent < kMessages) timer = loop.after(std::chrono::microseconds(chance() % 1500), talk);
+  };
+  talk();
+  loop.run();
+  EXPECT_EQ(losses, 0);
 }
 
 }  // namespace

@@ -1,0 +1,33 @@
+"""With low thresholds the tree has two branches, so a few machines are reached through relays, as those of a large job are."""
+
+import pytest
+
+from support import wait_until
+
+
+@pytest.fixture
+def deep_job(integer_job):
+    integer_job.tessel.environment["TESSEL_LOW_THRESHOLDS"] = "1"
+    return integer_job.start(machines=12, spares=3, processes=12)
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_a_relay_a_machine_behind_one_and_the_coordinator_are_lost(deep_job, fault):
+    job = deep_job
+    for losses, place in enumerate([2, -1, None], 1):
+        name = job.coordinator() if place is None else job.followers()[place]
+        getattr(job, fault)(name)
+        assert name in job.wait_for("failed")["what"]
+        job.wait_for_recovery()
+        assert len(job.machines()) == 15 - losses
+    job.finish()
+    assert len(job.events("failed")) == 3
+
+
+def test_all_hear_of_a_stop_through_relays(deep_job):
+    deep_job.kill(deep_job.coordinator())
+    deep_job.wait_for_recovery()
+    deep_job.tessel("stop", "job")
+    assert "stopped with iteration" in deep_job.client.wait(75).stderr
+    wait_until(lambda: not deep_job.living(), "the nodes to leave")
+    assert sum("the job was stopped" in node.stderr for node in deep_job.nodes.values()) == 14
