@@ -250,6 +250,27 @@ class PlanWriter {
     for (StepId exit : exits_[scope.label]) action<plan::Jump>(exit).target = here();
   }
 
+  void write(const Bands& bands) {
+    const StepId first = here();
+    write(bands.body);
+    std::vector<std::uint32_t> sweeps;
+    for (std::uint32_t step = first.value; step < here().value; ++step)
+      if (std::holds_alternative<plan::Sweep>(plan_.steps.items[step].action))
+        sweeps.push_back(step);
+    ArraySet unborn = bands.shrunk;
+    for (std::size_t i = 0; const Statement& statement : bands.body) {
+      if (!statement.as<Sweep>()) continue;
+      plan::Band band{bands.dimensions[i], sweeps.back() - sweeps[i]};
+      for (const ArrayId array : writer_.effects.of(statement).arrays.written)
+        if (unborn.erase(array) > 0) band.shrunk.push_back(array);
+      action<plan::Sweep>(StepId(sweeps[i++])).band = std::move(band);
+    }
+    // A profile charges the loop to its first step, which so names the lines of the others.
+    for (const std::uint32_t step : std::span(sweeps).subspan(1))
+      std::ranges::copy(plan_.steps.items[step].spans,
+                        std::back_inserter(plan_.steps[first].spans));
+  }
+
   void write(const Exit& exit) { exits_[exit.label].push_back(add(plan::Jump{})); }
 
   void write(const Call& call) {

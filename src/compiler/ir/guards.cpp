@@ -63,6 +63,8 @@ class GuardWalk {
       under({Kind::branch, branch->condition.value, 0}, [&] { walk_block(branch->otherwise); });
     } else if (auto* scope = statement.template as<Scope>()) {
       walk_block(scope->body);
+    } else if (auto* bands = statement.template as<Bands>()) {
+      walk_block(bands->body);
     } else if (auto* sweep = statement.template as<Sweep>()) {
       walk_sweep(*sweep);
     } else {

@@ -58,6 +58,7 @@ ArraySet Liveness::before(const Statement& statement, ArraySet live) {
   }
   if (const auto* scope = statement.as<Scope>())
     return before(scope->body, at_exit_[scope->label] = live);
+  if (const auto* bands = statement.as<Bands>()) return before(bands->body, std::move(live));
   if (const auto* exit = statement.as<Exit>()) return at_exit_.at(exit->label);
   if (const auto* sweep = statement.as<Sweep>()) {
     for (const Task& task : sweep->tasks | std::views::reverse) {

@@ -140,6 +140,11 @@ class Printer {
         },
         [&](const Repeat& s) { nested("repeat", s.body); },
         [&](const Scope& s) { nested(fmt::format("scope {}", s.label.value), s.body); },
+        [&](const Bands& s) {
+          nested(fmt::format("for each band of dimensions {}, shrinking {}",
+                             fmt::join(s.dimensions, ", "), names(s.shrunk)),
+                 s.body);
+        },
         [&](const Exit& s) { line(fmt::format("exit {}", s.label.value)); },
         [&](const Iteration& s) { line("iteration, keeping " + names(s.live)); },
         [&]<class Node>(const Node&) { line(kind_of<Node>() + operands_of(statement)); });

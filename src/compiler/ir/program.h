@@ -280,6 +280,13 @@ struct Scope {
   Label label;
   Block body;
 };
+/// One loop around several sweeps, which take turns on each band of an axis (see bands.h). It means
+/// what its body does, and is made by the last pass.
+struct Bands {
+  Block body;
+  std::vector<int> dimensions;  // For each sweep, the one that runs over that axis.
+  std::set<ArrayId> shrunk;     // Their values are born and die here, so one band of each will do.
+};
 struct Exit {
   Label label;
 };
@@ -413,7 +420,7 @@ struct Statement {
                Swap, Settle, Prepare, Sweep, PrivateLoop, Fetching, StartHalo, Round, Deliver,
                Fourier, Renumber, Gather, Scatter, Multiply, Print, Fail, Measure, Ask, Read, Write,
                TestPattern, TestRoom, ListPattern, Assemble, Clear, Traversal, MultiplyMatrices,
-               Members, Contribute>
+               Members, Contribute, Bands>
       node;
   Span span;
   std::string remark;      // Only for `tessel explain` to show: why it is as it is.
@@ -455,7 +462,8 @@ struct Program {
   IdVector<ReductionId, Reduction> reductions;
   IdVector<ProductId, Product> products;
   IdVector<ProcedureId, Procedure> procedures;
-  std::map<VariableId, Axes> regions;  // What is known of each variable that holds one.
+  std::map<VariableId, Axes> regions;            // What is known of each variable that holds one.
+  std::map<std::uint32_t, std::int64_t> counts;  // Of axes with literal bounds, by their numbers.
   /// For the number of each axis that counts a ListPattern's entries, the arrays of their indices.
   std::map<std::uint32_t, std::vector<ArrayId>> lists;
   /// What the program calls the array that it reads or stores at each place, for messages. Once a
@@ -468,6 +476,10 @@ struct Program {
   std::vector<Program> bodies;                   // Of its `each` loops, as they were lowered.
   std::optional<Boundary> boundary;              // If this is such a body.
 
+  std::optional<std::int64_t> known_count(Axis axis) const {
+    const auto known = counts.find(axis.number);
+    return known == counts.end() ? std::nullopt : std::optional(known->second);
+  }
   std::string quoted_as_written(const Expr& element) const {
     const auto found = names_as_written.find(element.span);
     return found != names_as_written.end() && !found->second.empty()

@@ -228,7 +228,7 @@ Effects EffectAnalysis::of(const Statement& statement) {
         if (s.asks == If::Asks::if_inside) effects.variables.written.insert(s.condition);
       },
       [&](const Repeat&) { effects.may_not_end = true; }, [](const Scope&) {}, [](const Exit&) {},
-      [&](const Call& s) { add_call(effects, s); },
+      [](const Bands&) {}, [&](const Call& s) { add_call(effects, s); },
       [&](const Return& s) {
         if (s.array) reads(*s.array);
       },

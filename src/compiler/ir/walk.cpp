@@ -20,6 +20,7 @@ std::vector<Block*> blocks_of(Statement& statement) {
   if (auto* branch = statement.as<If>()) return {&branch->then, &branch->otherwise};
   if (auto* loop = statement.as<Repeat>()) return {&loop->body};
   if (auto* scope = statement.as<Scope>()) return {&scope->body};
+  if (auto* bands = statement.as<Bands>()) return {&bands->body};
   return {};
 }
 

@@ -136,7 +136,7 @@ Axes Builder::axes_of(const Expr& region) {
   if (const auto low = region.op == Op::range ? constant_of(region.operands[0]) : std::nullopt) {
     firsts_[axes[0].number] = *low;
     if (const auto high = constant_of(region.operands[1]))
-      counts_[axes[0].number] = kernel::range_make(*low, *high).count;
+      program.counts[axes[0].number] = kernel::range_make(*low, *high).count;
   }
   if (constant) region_values_.emplace_back(region, axes);
   return axes;
@@ -159,11 +159,6 @@ bool Builder::equates_equals(const Expr& condition) {
   const auto& sides = condition.operands;
   if (condition.op == Op::logical_and) return equates_equals(sides[0]) && equates_equals(sides[1]);
   return condition.builtin == Builtin::range_equal && axes_of(sides[0]) == axes_of(sides[1]);
-}
-
-std::optional<std::int64_t> Builder::known_count(Axis axis) const {
-  const auto known = counts_.find(axis.number);
-  return known == counts_.end() ? std::nullopt : std::optional(known->second);
 }
 
 Region Builder::region(Expr value) {

@@ -61,7 +61,7 @@ class Builder {
   bool equates_equals(const Expr& condition);
   Region region(Expr value);
   /// How many indices it has, if its bounds are literals.
-  std::optional<std::int64_t> known_count(Axis axis) const;
+  std::optional<std::int64_t> known_count(Axis axis) const { return program.known_count(axis); }
   Label new_label() { return Label(label_count_++); }
   /// If this is the name of a region, the expression that it was declared with.
   const Expr* definition_of(const Expr& region) const;
@@ -107,7 +107,7 @@ class Builder {
   std::set<VariableId> constants_;
   std::map<VariableId, Expr> definitions_;
   std::vector<std::pair<Expr, Axes>> region_values_;
-  std::map<std::uint32_t, std::int64_t> firsts_, counts_;  // By the number of an axis.
+  std::map<std::uint32_t, std::int64_t> firsts_;  // By the number of an axis.
   std::uint32_t axis_count_ = 0, label_count_ = 0;
   bool has_strides_ = false;
 };

@@ -55,8 +55,9 @@ TESSEL_MEMBERS(Rows, array, writes, dimensions, lasts)
 TESSEL_MEMBERS(PrivateLoop, region, rank, kernel, operands, results, trips, outer_trips, done,
                can_fail, legs, recurrence, holds_recurrence)
 TESSEL_MEMBERS(Fetching, arrays, done)
+TESSEL_MEMBERS(Band, dimension, steps_left, shrunk)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, sharing, operands, columns, stages, can_fail, listed,
-               ordered, fetching, replayed, fleeting)
+               ordered, fetching, replayed, fleeting, band)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
                span, is_queried, size_origins, keeps_zero_signs, is_temporary, far_shifts, watch,
                stays_transposed)

@@ -62,7 +62,7 @@ constexpr bool is_near(std::int64_t distance) { return -16 <= distance && distan
 /// two views overlap unless they are of one array.
 struct Operand {
   Access access;
-  bool reads = false;
+  bool reads = false;  // If it neither reads nor writes, a Binding leaves it alone.
   /// A written operand has the anchor's subscripts, in an array over the anchor's region.
   bool writes = false;
   /// The kernel also reads this many elements before and after, along the array's last dimension.
@@ -200,6 +200,14 @@ struct Fetching {
   Slot done;
 };
 
+/// The sweep may run together with those that follow it, a band at a time (runtime/bands.h).
+struct Band {
+  int dimension = 0;
+  std::uint32_t steps_left = 0;  // To the last sweep that may take part.
+  /// Those that it is the first to store, and whose values no step after that last one reads.
+  std::vector<ArrayId> shrunk;
+};
+
 /// How a sweep's indices are shared among the tiles. Only the first writes.
 enum class Sharing {
   by_layout,
@@ -230,6 +238,7 @@ struct Sweep {
   std::vector<ArrayId> replayed;
   /// These only pass between its stages, so it may keep just a window of each (runtime/windows.h).
   std::vector<ArrayId> fleeting;
+  std::optional<Band> band;
 };
 
 }  // namespace tessel::plan
