@@ -77,7 +77,7 @@ def program(seed):
         lambda: store("i in R", "r", f"top_k(2)[j in C]({term()})[0].value + histogram(4, 0, 1)[j in C](x[i, j])[1]"),
         lambda: store("j in C", "c", f"{fold()}[i in R{mask()}]({term()})"),
         lambda: f"total += {fold()}[i in R, j in C{mask()}]({term()})",
-        lambda: f"[i in R] label = (label + count[j in C](x[i, j] < 0.5)) % 5\n"
+        lambda: "[i in R] label = (label + count[j in C](x[i, j] < 0.5)) % 5\n"
         + store("i in R, j in C", "g", f"{term()} + {pick(['x', 'g2'])}[low(R) + label[i] % n, j]"),
         lambda: f"total += {fold()}[i in R]({latest['r']})",
         lambda: f"[Keys] by_key += sum[i in R, j in C per {pick(['label[i]', 'place[i, j] % 5'])}]({term()})",
