@@ -7,6 +7,7 @@
 #include "base/wording.h"
 #include "compiler/compiler.h"
 #include "compiler/ir/affine.h"
+#include "compiler/ir/bands.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/reduction_traits.h"
@@ -211,8 +212,7 @@ class Explainer {
   }
 
   void describe(const Sweep& sweep, Span span) {
-    say(span, std::exchange(shares_pass_, false) ? "in the same pass, where tiles allow"
-                                                 : "one pass over " + name(sweep.region));
+    say(span, (in_bands_ ? "over " : "one pass over ") + name(sweep.region));
     std::set<Span> deferred;
     for (const Task& task : sweep.tasks) {
       const plan::Skew skew = skew_of(sweep, task);
@@ -231,10 +231,21 @@ class Explainer {
   }
 
   void describe(const Block& block) {
-    for (std::size_t i = 0; i < block.size(); ++i) {
-      shares_pass_ = i > 0 && can_share_pass(program_, block[i - 1], block[i]);
-      describe(block[i]);
-    }
+    for (const Statement& statement : block) describe(statement);
+  }
+
+  void describe(const Bands& bands, Span span) {
+    const BandMember first = members_of(bands).front();
+    const std::string axis =
+        name_of_axes(std::span(first.sweep->region.axes).subspan(first.dimension, 1));
+    in_bands_ = true;
+    nested(span,
+           fmt::format("one pass, a band of {} at a time, as far as each tile has what it needs",
+                       axis.empty() ? fmt::format("dimension {}", first.dimension) : axis),
+           bands.body);
+    in_bands_ = false;
+    for (const ArrayId array : bands.shrunk)
+      say(span, "(" + name(array) + " is only one band long)", 1);
   }
 
   void nested(Span span, const std::string& heading, const Block& block) {
@@ -345,6 +356,7 @@ class Explainer {
                           fmt::join(arrays, ", ")));
         },
         [&](const Scope& s) { describe(s.body); },
+        [&](const Bands& s) { describe(s, statement.span); },
         [&](const If& s) { describe(s, statement.span); },
         [&](const Members& s) { describe(s, statement.span); },
         [&](const Repeat& s) {
@@ -427,7 +439,7 @@ class Explainer {
   const std::vector<Compiled>& bodies_;
   const bool is_brief_;
   bool hid_dense_versions_ = false;
-  bool shares_pass_ = false;           // The statement in hand, with the one before it.
+  bool in_bands_ = false;
   std::set<std::string> arrays_seen_;  // Each version of a statement declares its own arrays.
   std::string text_;
   int depth_ = 0;

@@ -80,6 +80,11 @@ class Pricer {
 
   void price(const auto&, Span) {}
   void price(const Scope& scope, Span) { price(scope.body); }
+  void price(const Bands& bands, Span) {
+    shrunk_ = bands.shrunk;
+    price(bands.body);
+    shrunk_.clear();
+  }
 
   void price(const Repeat& loop, Span span) {
     const std::optional<Span> outer = std::exchange(loop_, span);
@@ -109,7 +114,10 @@ class Pricer {
 
   static const Sweep* first_sweep(const Block& block) {
     for (const Statement& statement : block)
-      if (const auto* sweep = statement.as<Sweep>()) return sweep;
+      if (const auto* sweep = statement.as<Sweep>())
+        return sweep;
+      else if (const auto* bands = statement.as<Bands>())
+        return first_sweep(bands->body);
     return nullptr;
   }
 
@@ -367,7 +375,7 @@ class Pricer {
       waste(lines_count * (state * kCachedByte + operations(steps.finalize) * kVectorOperation),
             span, "starting and finishing each line's state costs more than its elements",
             "take the row as a small array, as in `f(x[i, Time])`, or make the state smaller");
-    if (results.info.is_temporary && !use.is_scan())
+    if (results.info.is_temporary && !use.is_scan() && !shrunk_.contains(use.target))
       waste((loop_ ? 1 : kFreshMemory) * traffic(results), span,
             fmt::format("all {:.3g} results of `{}` are stored, and read back by another pass",
                         lines_count, steps.name),
@@ -399,6 +407,7 @@ class Pricer {
   double times_ = 1;          // and how often that runs.
   Effects changing_;          // What that loop does.
   bool in_query_ = false;     // Whether it is to visit only nonzeros.
+  std::set<ArrayId> shrunk_;  // To a band, by the loop around it.
   double total_ = 0;
   EffectAnalysis effects_{program_};
   std::map<ArrayId, double> stored_bytes_;  // By that loop.

@@ -66,6 +66,7 @@ void add_cost(const Program& program, const Block& block, TripCost& cost) {
         cost.rounds += program.reductions[lines->reduction].is_scan();
     cost.passes +=
         statement.as<Sweep>() || statement.as<PrivateLoop>() || statement.as<Traversal>();
+    if (const auto* bands = statement.as<Bands>()) cost.passes -= int(bands->dimensions.size()) - 1;
     const auto* branch = statement.as<If>();
     if (!branch ||
         (branch->asks != If::Asks::the_program && branch->asks != If::Asks::if_first_trip))

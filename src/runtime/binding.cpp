@@ -203,7 +203,7 @@ dense::Box Binding::between_neighbours(TileId tile) const {
 void Binding::bind_operands(bool shares_moved, std::span<Instance* const> arrays) {
   const BoundOperand::Setting setting{worker_.team, partition_, boxes_, is_bound_, shares_moved};
   for (std::uint32_t i : moved_)
-    if (!arrays[i]->dense)
+    if (!arrays[i]->dense && arrays[i]->sparse)
       expanded_.insert_or_assign(i, Expansion(sweep_.operands[i], indices_[i], *arrays[i]));
   std::erase_if(moved_, [&](std::uint32_t i) { return !is_dense(i, arrays); });
   for (std::uint32_t i : moved_) {

@@ -7,7 +7,6 @@
 #include "base/errors.h"
 #include "base/hash.h"
 #include "base/thresholds.h"
-#include "compiler/plan/shared_passes.h"
 #include "runtime/appender.h"
 #include "runtime/effort.h"
 #include "runtime/file_steps.h"
@@ -335,7 +334,12 @@ void Executor::execute(const plan::Sweep& sweep) {
   constexpr std::int64_t kLong = std::int64_t{1} << 28;
   const auto visits = dense::checked_size(worker_.frame.region(sweep.region, sweep.rank));
   if (!visits || *visits / worker_.team.tiles() > kLong) worker_.traps.settle();
-  if (std::holds_alternative<plan::Lines>(sweep.stages[0].actions[0])) return run_lines();
+  if (sweep.band && runs_in_bands(*sweep.band)) return;
+  if (const auto* lines = std::get_if<plan::Lines>(sweep.stages[0].actions.data())) {
+    std::unique_ptr<LineSweeper>& kept = kept_[current_].line_sweeper;
+    if (!kept) kept = std::make_unique<LineSweeper>(worker_, sweep, *lines);
+    return kept->run();
+  }
   if (sweep.fetching) {
     std::unique_ptr<FetchingSweeper>& kept = kept_[current_].fetching_sweeper;
     if (!kept) kept = std::make_unique<FetchingSweeper>(worker_, sweep);
@@ -361,30 +365,16 @@ void Executor::execute(const plan::Sweep& sweep) {
   if (sweep.listed && sweep.can_fail) check_listed_sweep(worker_, *sweep.listed);
 }
 
-void Executor::run_lines() {
-  const auto& steps = worker_.plan.steps;
-  const auto sweeper_of = [&](plan::StepId step) {
-    const auto& sweep = std::get<plan::Sweep>(steps[step].action);
-    std::unique_ptr<LineSweeper>& kept = kept_[step].line_sweeper;
-    if (!kept)
-      kept = std::make_unique<LineSweeper>(worker_, sweep,
-                                           std::get<plan::Lines>(sweep.stages[0].actions[0]));
-    return kept.get();
-  };
-  plan::StepId& next = worker_.progress.next;
-  const auto region_of = [&](plan::StepId step) {
-    const auto& sweep = std::get<plan::Sweep>(steps[step].action);
-    return worker_.frame.region(sweep.region, sweep.rank);
-  };
-  // One over another region may be long, and so must first learn of any trap.
-  const auto joins = [&] {
-    return !is_survey_ && shares_pass(steps[current_], steps[next]) &&
-           region_of(current_) == region_of(next);
-  };
-  if (!joins()) return sweeper_of(current_)->run();
-  std::vector group{sweeper_of(current_)};
-  for (; joins(); ++next.value) group.push_back(sweeper_of(next));
-  LineSweeper::run_together(group);
+bool Executor::runs_in_bands(const plan::Band& band) {
+  if (last_in_bands_) {
+    if (last_in_bands_ == current_) last_in_bands_.reset();
+    return true;
+  }
+  if (band.steps_left == 0 || is_survey_) return false;
+  std::unique_ptr<BandLoop>& loop = kept_[current_].band_loop;
+  if (!loop) loop = std::make_unique<BandLoop>(worker_, current_);
+  last_in_bands_ = loop->run();
+  return last_in_bands_.has_value();
 }
 
 void Executor::execute(const plan::Traversal& traversal) {

@@ -6,6 +6,7 @@
 
 #include "base/thresholds.h"
 #include "data/dense/indirect.h"
+#include "runtime/bands.h"
 #include "runtime/effort.h"
 #include "runtime/fetching_sweeper.h"
 #include "runtime/fourier_step.h"
@@ -33,6 +34,7 @@ class Executor {
     std::unique_ptr<Sweeper> sweeper;
     std::unique_ptr<FetchingSweeper> fetching_sweeper;
     std::unique_ptr<LineSweeper> line_sweeper;
+    std::unique_ptr<BandLoop> band_loop;
     std::unique_ptr<Traverser> traverser;
     std::unique_ptr<PrivateLoopStep> private_loop;
     KeptList list;
@@ -81,8 +83,8 @@ class Executor {
 
   void save_interim(const plan::Iteration& iteration);
   job::Snapshot begin_save(const plan::Iteration& iteration);
-  /// Runs the current step, a plan::Lines, and those after it that share its pass.
-  void run_lines();
+  /// Whether the current sweep has run together with earlier ones, or now does with later ones.
+  bool runs_in_bands(const plan::Band& band);
   template <class Indirect>
   void run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from, plan::ArrayId positions,
                     plan::ArrayId to, auto... settings);
@@ -99,6 +101,7 @@ class Executor {
   std::size_t changes_made_ = 0;
   job::LastTrip trip_;
   plan::StepId current_;
+  std::optional<plan::StepId> last_in_bands_;       // The sweeps up to there have run already.
   std::int64_t last_save_ = 0, excused_until_ = 0;  // Iterations.
   IdVector<plan::StepId, Kept> kept_;
   std::map<plan::ReductionId, plan::StepId> traversed_;  // Those that wait for their Deliver.

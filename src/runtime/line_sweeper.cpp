@@ -69,12 +69,7 @@ kernel::View view_of(const dense::Patch& states, const std::vector<int>& dimensi
 
 plan::Sweep anchored_on_target(plan::Sweep sweep, const plan::Lines& lines) {
   sweep.sharing = plan::Sharing::by_layout;
-  sweep.anchor = plan::Access{lines.target};
-  for (const int d : lines.kept) {
-    plan::Subscript& subscript = sweep.anchor->subscripts.emplace_back();
-    subscript.factors.resize(sweep.rank);
-    subscript.factors[d].constant = 1;
-  }
+  sweep.anchor = results_of(lines, sweep.rank);
   return sweep;
 }
 
@@ -95,6 +90,21 @@ Box projection(const Box& box, const std::vector<int>& dimensions) {
     part.high[k] = box.high[dimensions[k]];
   }
   return part;
+}
+
+bool cuts_any(const dense::Layout& layout, const std::vector<int>& dimensions) {
+  return !layout.is_replicated() &&
+         std::ranges::any_of(dimensions, [&](int d) { return layout.cuts(d); });
+}
+
+plan::Access results_of(const plan::Lines& lines, int rank) {
+  plan::Access access{lines.target};
+  for (const int d : lines.kept) {
+    plan::Subscript& subscript = access.subscripts.emplace_back();
+    subscript.factors.resize(rank);
+    subscript.factors[d].constant = 1;
+  }
+  return access;
 }
 
 double slowest(const dense::Partition& partition,
@@ -126,18 +136,60 @@ LineSweeper::LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::L
 }
 
 void LineSweeper::run() {
-  if (!scan_) return reduce(std::bind_front(&LineSweeper::run_pass, this));
-  with_elements_.run_instead([this](const Binding& binding) { scan(binding); });
+  if (scan_) {
+    with_elements_.run_instead([this](const Binding& binding) { scan(binding); });
+  } else if (prefers_results()) {
+    elsewhere_.run_instead([this](const Binding& binding) {
+      dense::Array& target = worker_.instances.for_writing(lines_.target);
+      run_pass(binding, [&](const Binding::Share& share) {
+        return Pass{fold_, lines_.kept, nullptr, &target.tile(share.tile).patch};
+      });
+      target.mark_written();
+    });
+  } else {
+    with_elements_.run_instead([this](const Binding& binding) {
+      begin_states(binding);
+      run_pass(binding, [&](const Binding::Share& share) {
+        return Pass{fold_, lines_.kept, worker_.keyed(lines_.reduction).states(share.tile)};
+      });
+    });
+  }
   worker_.note_trap();
 }
 
-void LineSweeper::reduce(const Runner& runner) {
-  if (prefers_results())
-    elsewhere_.run_instead([&](const Binding& binding) { reduce_with_results(binding, runner); });
-  else
-    with_elements_.run_instead(
-        [&](const Binding& binding) { reduce_with_elements(binding, runner); });
-  worker_.note_trap();
+void LineSweeper::open_for_bands(const std::function<void(const Binding&)>& work) {
+  if (scan_) return with_elements_.run_instead(work);
+  if (prefers_results()) return elsewhere_.run_instead(work);
+  with_elements_.run_instead([&](const Binding& binding) {
+    begin_states(binding);
+    work(binding);
+  });
+}
+
+/// Lines across rows fetch their states for each band, and a scan's rows go side by side.
+std::int64_t LineSweeper::least_band(int dimension) const {
+  if (!has(lines_.kept, dimension)) return scan_ ? 1 : 2 * kernel::kLanes;
+  return scan_ && !has(lines_.kept, sweep_.rank - 1) ? kernel::kLanes : 1;
+}
+
+void LineSweeper::run_band(Workspace& workspace, const Binding& binding,
+                           const Binding::Share& share, const Box& band,
+                           const dense::Patch* results, bool is_cached) {
+  Pass pass{scan_ ? scan_ : fold_, lines_.kept, nullptr, results, is_cached};
+  const Box all = projection(share.blocks.box(), lines_.reduced),
+            part = projection(band, lines_.reduced);
+  if (!scan_ && results == nullptr) {
+    pass.states = worker_.keyed(lines_.reduction).states(share.tile);
+  } else if (part != all) {
+    const std::int64_t count = projection(band, lines_.kept).size();
+    lasting_states_.reserve(1 + count * operation_.state_bytes());
+    pass.states = lasting_states_.data();
+    if (part.low == all.low) operation_.reducer->identity(&workspace.context, pass.states, count);
+    if (part.high != all.high) pass.results = nullptr;
+  }
+  const Cutting batches(band, shape_of_batch(band, pass));
+  for (std::int64_t number = 0; number < batches.count(); ++number)
+    run_lines(workspace, binding, share, pass, batches[number]);
 }
 
 bool LineSweeper::prefers_results() {
@@ -206,22 +258,13 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
          }) <= with_elements;
 }
 
-void LineSweeper::reduce_with_results(const Binding& binding, const Runner& runner) {
-  dense::Array& target = worker_.instances.for_writing(lines_.target);
-  runner(binding, [&](const auto&) { return Pass{fold_, lines_.kept, nullptr, &target}; });
-  target.mark_written();
-}
-
-void LineSweeper::reduce_with_elements(const Binding& binding, const Runner& runner) {
+void LineSweeper::begin_states(const Binding& binding) {
   const bool replicated = binding.layout().is_replicated();
   const SharedInstance& target = worker_.instances.name(lines_.target);
   worker_.groupings[lines_.reduction] = {target, replicated};
-  reductions::KeyedReduction& keyed = worker_.keyed(lines_.reduction);
-  keyed.begin(worker_.instances.dense(*target).shared_layout(),
-              {binding.boxes(), replicated, lines_.kept});
-  runner(binding, [&](const Binding::Share& share) {
-    return Pass{fold_, lines_.kept, keyed.states(share.tile)};
-  });
+  worker_.keyed(lines_.reduction)
+      .begin(worker_.instances.dense(*target).shared_layout(),
+             {binding.boxes(), replicated, lines_.kept});
 }
 
 /// Threads share out batches of whole lines, so they change no bit.
@@ -251,17 +294,6 @@ void LineSweeper::run_pass(const Binding& binding, const PassFor& pass_for) {
     worker_.threads.run(count, run_batch);
   else
     for (std::int64_t number = 0; number < count; ++number) run_batch(0, number);
-  collect_traps();
-}
-
-void LineSweeper::run_slab(Workspace& workspace, const Binding& binding,
-                           const Binding::Share& share, const Pass& pass, const Box& slab) const {
-  const Cutting batches(slab, shape_of_batch(slab, pass));
-  for (std::int64_t number = 0; number < batches.count(); ++number)
-    run_lines(workspace, binding, share, pass, batches[number]);
-}
-
-void LineSweeper::collect_traps() {
   for (Workspace& workspace : worker_.workspaces) {
     if (workspace.first_trap) worker_.traps.note(std::exchange(workspace.first_trap, {}));
     worker_.note_trap(workspace);
@@ -376,11 +408,11 @@ void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
     has_failed |= inner_failed || workspace.trap.check != 0;
     if (workspace.trap.check != 0) catch_trap(workspace, binding, lines_, block);
   }
-  if (!pass.results || pass.goes_on) return;
-  // An earlier slab may have left stand-ins in these states.
+  if (!pass.results) return;
+  // An earlier band may have left stand-ins in these states.
   has_failed |= pass.states && workspace.first_trap;
   const Box own = projection(lines, pass.keys);
-  const dense::Patch& results = pass.results->tile(share.tile).patch;
+  const dense::Patch& results = *pass.results;
   workspace.run(has_failed, [&] {
     dense::for_each_row(own, [&](const Point& start) {
       operation.finalize(states.at(start), results.at(start), own.extent(own.rank - 1));

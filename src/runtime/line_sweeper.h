@@ -14,6 +14,10 @@ dense::Box projection(const dense::Box& box, const std::vector<int>& dimensions)
 double slowest(const dense::Partition& partition,
                const std::function<double(TileId, const dense::Box&)>& cost);
 
+bool cuts_any(const dense::Layout& layout, const std::vector<int>& dimensions);
+/// The element of a reduction's target that each index of its sweep goes to.
+plan::Access results_of(const plan::Lines& lines, int rank);
+
 /// Runs a sweep that reduces or scans along dimensions (plan::Lines). It provides the memory for
 /// the lines' states, which the kernel updates in place.
 ///
@@ -33,8 +37,16 @@ class LineSweeper {
   LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::Lines& lines);
 
   void run();
-  /// Runs neighbouring reductions that plan::shares_pass. Defined in line_slabs.cpp.
-  static void run_together(std::span<LineSweeper* const> group);
+  /// Whether a reduction would now run with its results.
+  bool prefers_results();
+
+  // In place of `run`, in a loop over bands (bands.h). No tile may cut a scan's lines.
+  void open_for_bands(const std::function<void(const Binding&)>& work);
+  /// Narrower bands of that dimension would be slow.
+  std::int64_t least_band(int dimension) const;
+  /// `results` is where a reduction that runs with its results puts them.
+  void run_band(Workspace& workspace, const Binding& binding, const Binding::Share& share,
+                const dense::Box& band, const dense::Patch* results, bool is_cached);
 
  private:
   /// One pass over the tiles' shares.
@@ -44,19 +56,10 @@ class LineSweeper {
     std::vector<int> keys;
     /// The states of a tile's share. If this is null, each line starts from the identity.
     char* states = nullptr;
-    dense::Array* results = nullptr;  // Where to finalize the lines, if anywhere.
-    bool goes_on = false;             // In a later slab, so the lines are not yet to be finalized.
-    bool is_cached = false;           // Another reduction has just read the slab.
+    const dense::Patch* results = nullptr;  // Where to finalize the lines, if anywhere.
+    bool is_cached = false;                 // Another sweep has just touched the elements.
   };
   using PassFor = std::function<std::optional<Pass>(const Binding::Share&)>;
-
-  using Runner = std::function<void(const Binding&, const PassFor&)>;
-
-  struct Member {
-    LineSweeper& sweeper;
-    const Binding& binding;
-    const PassFor& pass_for;
-  };
 
   struct Inner {
     const plan::Lines& lines;
@@ -74,19 +77,9 @@ class LineSweeper {
     bool operator==(const Situation&) const = default;
   };
 
-  bool prefers_results();
   bool is_cheaper_with_results(const Situation& situation) const;
-  /// Chooses the place, and leaves the pass itself to `runner`.
-  void reduce(const Runner& runner);
-  void reduce_with_results(const Binding& binding, const Runner& runner);
-  void reduce_with_elements(const Binding& binding, const Runner& runner);
-  static void gather(std::span<LineSweeper* const> group, std::vector<Member>& members);
-  bool takes_slabs(const Binding& binding) const;
-  /// On the `number`-th of this worker's shares.
-  static void run_slabs(std::span<const Member> members, std::size_t number);
-  void run_slab(Workspace& workspace, const Binding& binding, const Binding::Share& share,
-                const Pass& pass, const dense::Box& slab) const;
-  void collect_traps();
+  /// Gives each tile its states, for a reduction that runs with the elements.
+  void begin_states(const Binding& binding);
   void scan(const Binding& binding);
   bool are_lines_fewer_bytes(const Binding& binding) const;
   void fold_carries(const Binding& binding, const Binding::Share& share, reductions::Runs& runs);
@@ -113,7 +106,7 @@ class LineSweeper {
   std::vector<Inner> inners_;
   std::vector<int> inner_dimensions_;                // No tile or block may cut these.
   std::vector<std::pair<Situation, bool>> choices_;  // The latest few.
-  Buffer lasting_states_;  // From slab to slab, if it runs with the results.
+  Buffer lasting_states_;  // From band to band, unless it runs with the elements.
 };
 
 }  // namespace tessel::runtime

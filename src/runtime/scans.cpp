@@ -13,11 +13,6 @@ namespace {
 using dense::Box;
 using dense::Point;
 
-bool cuts_any(const dense::Layout& layout, const std::vector<int>& dimensions) {
-  return !layout.is_replicated() &&
-         std::ranges::any_of(dimensions, [&](int d) { return layout.cuts(d); });
-}
-
 /// A scan takes line after line.
 std::vector<int> scan_order(const plan::Lines& lines) {
   std::vector<int> order = lines.kept;

@@ -121,6 +121,10 @@ void Stages::run(const Binding& binding, const AfterBlock& after_block) {
     for (const Stage& stage : stages_)
       if (stage.runs) run_together(binding, {&stage, 1});
   }
+  append_slabs(binding);
+}
+
+void Stages::append_slabs(const Binding& binding) const {
   const char* states = slab_states_.data();
   for (const Binding::Share& share : binding.shares())
     for (std::int64_t slab = 0; slab < share.blocks.slabs(); ++slab, states += slab_state_bytes_)

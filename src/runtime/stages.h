@@ -33,6 +33,15 @@ class Stages {
   void finish_seams(const Binding& binding, std::uint32_t stage);
   void end();
 
+  // In place of `run`, for a sweep of one stage in a loop over bands (bands.h). Defined in
+  // stages_in_bands.cpp.
+  void begin_bands(const Binding& binding, std::span<Workspace> workspaces);
+  /// A band must be a multiple of this wide, or its reductions would be grouped differently.
+  std::int64_t grain_of_bands(const Binding::Share& share) const;
+  void run_band(Workspace& workspace, const Binding& binding, const Binding::Share& share,
+                const dense::Box& band, bool is_cached) const;
+  void end_bands(const Binding& binding) const { append_slabs(binding); }
+
  private:
   /// An action, with what it calls looked up.
   struct Action {
@@ -79,6 +88,7 @@ class Stages {
   void open_lanes(Workspace& workspace, Pass pass) const;
   void close_lanes(Workspace& workspace, Pass pass, char* states) const;
   void append_states(Pass pass, TileId tile, const char* states) const;
+  void append_slabs(const Binding& binding) const;
   void find_takers(Workspace& workspace, const Stage& stage, TileId tile,
                    kernel::Block& block) const;
   void run_actions(Workspace& workspace, const Binding& binding, const Stage& stage, TileId tile,

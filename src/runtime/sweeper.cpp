@@ -87,6 +87,13 @@ void Sweeper::find_arrays() {
     }
   for (std::size_t i = 0; i < names_.size(); ++i) {
     arrays_[i] = &worker_.instances.declared(names_[i]);
+    // An anchor, or an operand that is not used, needs no memory.
+    if (!arrays_[i]->sparse &&
+        (i == sweep_.operands.size() || !(sweep_.operands[i].reads || sweep_.operands[i].writes))) {
+      if (!arrays_[i]->layout)
+        arrays_[i]->layout = worker_.instances.registry().layout_of(arrays_[i]->region);
+      continue;
+    }
     if (i < sweep_.operands.size() && !sweep_.operands[i].anywhere.empty())
       worker_.instances.check_table(*arrays_[i], sweep_.operands[i]);
     if (arrays_[i]->dense || !arrays_[i]->sparse || !is_better_expanded(i))

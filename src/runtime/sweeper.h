@@ -22,6 +22,7 @@ class Sweeper {
   /// Runs `work` in place of the stages.
   void run_instead(const std::function<void(const Binding&)>& work,
                    const std::function<void()>& meanwhile = {});
+  Stages& stages() { return stages_; }
 
  private:
   void find_arrays();

@@ -10,6 +10,7 @@ import re
 
 import pytest
 from compare import QUICK_COMPILER
+from test_recovery import run_and_kill_a_worker
 
 SEEDS = range(*map(int, os.environ.get("TESSEL_BANDS", "0..8").split("..")))
 HEAD = """param n = 5, m = 5
@@ -103,3 +104,23 @@ def test_bands_change_no_bit(tessel, seed):
         assert fused == tessel(*run, "--tiles", tiles, "-n", 1, "--no-fusion", env=env | {"TESSEL_CXX": QUICK_COMPILER}).stdout
         numbers = [list(map(float, re.findall(r"\S+", text))) for text in (fused, tessel(*run, "--interpret").stdout)]
         assert numbers[0] == pytest.approx(numbers[1], rel=1e-9)
+
+
+def test_what_bands_store_is_saved(tessel, monkeypatch):
+    monkeypatch.setenv("TESSEL_LOW_THRESHOLDS", "1")
+    path = tessel.write("""param trips = 1
+region R = [0..40]; region C = [0..9]
+var g: [R, C] int; var r: [R] int
+iterate step in 0..trips {
+  [i in R, j in C] g = (3 * g + r[i] + i * j + step) % 1009
+  [i in R] r = sum[j in C](g[i, j])
+  [i in R, j in C] g += r[i]
+}
+print g, r
+""")
+    for trips in (3000, 30000, 300000):
+        command = ["run", path, "--tiles", 3, f"--set=trips={trips}"]
+        if (printed := run_and_kill_a_worker(tessel, command, f"killed{trips}", random.Random(1))) is not None:
+            assert printed == tessel(*command, "-n", 1, "--no-fusion").stdout
+            return
+    pytest.fail("the job always ended before it could be interrupted")

@@ -15,7 +15,6 @@
 #include "compiler/emit/traversals.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/walk.h"
-#include "compiler/plan/shared_passes.h"
 
 namespace tessel::emit {
 namespace {
@@ -76,7 +75,6 @@ class PlanWriter {
     }
     for (const auto& [step, procedure] : calls_)
       action<plan::Call>(step).entry = entries[procedure];
-    name_shared_passes();
     drop_unweighed_efforts(plan_);
   }
 
@@ -162,14 +160,6 @@ class PlanWriter {
     for (const auto& [id, combine] : boundary.variables)
       plan_.boundary.values.push_back({writer_.slot(id), variables[id].type, combine});
     for (const auto& [id, use] : boundary.arrays) plan_.boundary.arrays.push_back({id, use});
-  }
-
-  /// A profile charges a shared pass to its first step, which so names the lines of the others.
-  void name_shared_passes() {
-    std::vector<plan::Step>& steps = plan_.steps.items;
-    for (std::size_t i = steps.size(); i-- > 1;)
-      if (shares_pass(steps[i - 1], steps[i]))
-        std::ranges::copy(steps[i].spans, std::back_inserter(steps[i - 1].spans));
   }
 
   StepId here() const { return StepId(plan_.steps.size()); }

@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/overloaded.h"
 #include "compiler/ir/affine.h"
+#include "compiler/ir/bands.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/guards.h"
@@ -34,10 +35,14 @@ class Verifier {
  private:
   /// A reduction ends in the block where it begins, or after the `if` around that, with no barrier
   /// between. Returns those that are still under way.
-  std::set<ReductionId> check_branch(const Block& block) {
-    std::set<ReductionId> under_way;
+  std::set<ReductionId> check_branch(const Block& block, std::set<ReductionId> under_way = {}) {
     for (const Statement& statement : block) {
       span_ = statement.span;
+      if (const auto* bands = statement.as<Bands>()) {
+        check(members_of(*bands));
+        under_way = check_branch(bands->body, std::move(under_way));
+        continue;
+      }
       const Effects effects = effects_.of(statement);
       require(!effects.barrier || under_way.empty(), "a reduction is under way at a barrier");
       for (const auto& variables : {effects.variables.read, effects.variables.written})
@@ -74,6 +79,12 @@ class Verifier {
       if (scope) scopes_.erase(scope->label);
     }
     return under_way;
+  }
+
+  void check(const std::vector<BandMember>& members) {
+    for (const BandMember member : members)
+      require(can_cut_into_bands(program_, member), "bands would change a reduction's order");
+    require(keep_to_their_band(program_, members), "a sweep needs another band than its own");
   }
 
   void check(const Sweep& sweep) {

@@ -132,23 +132,6 @@ bool is_sure_round(const Program& program, const Statement& statement) {
          });
 }
 
-bool reduces_lines(const Program& program, const Statement& statement) {
-  const auto* sweep = statement.as<Sweep>();
-  const auto* lines = sweep ? std::get_if<Lines>(&sweep->tasks[0].work) : nullptr;
-  return lines && !program.reductions[lines->reduction].is_scan();
-}
-
-bool can_share_pass(const Program& program, const Statement& one, const Statement& other) {
-  if (!reduces_lines(program, one) || !reduces_lines(program, other)) return false;
-  const Sweep &left = *one.as<Sweep>(), &right = *other.as<Sweep>();
-  const std::vector<const Expr*> reads = elements_read(left.tasks[0]);
-  return left.region.axes == right.region.axes &&
-         std::ranges::any_of(elements_read(right.tasks[0]), [&](const Expr* read) {
-           return program.arrays[array_of(*read)].region.axes == right.region.axes &&
-                  std::ranges::count(reads, read->id, &Expr::id) > 0;
-         });
-}
-
 bool runs_alone(const Task& task) {
   return std::holds_alternative<Lines>(task.work) || std::holds_alternative<Append>(task.work);
 }

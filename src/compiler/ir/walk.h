@@ -51,11 +51,6 @@ bool same_placement(const Program& program, const Sweep& left, const Sweep& righ
 /// Whether it is a Round or a Deliver that communicates whichever way the program's tests go.
 bool is_sure_round(const Program& program, const Statement& statement);
 
-/// Whether it is a sweep that reduces along dimensions.
-bool reduces_lines(const Program& program, const Statement& statement);
-/// Whether both do, over one region and from some of the same memory.
-bool can_share_pass(const Program& program, const Statement& one, const Statement& other);
-
 /// Whether the task must be its sweep's only one.
 bool runs_alone(const Task& task);
 

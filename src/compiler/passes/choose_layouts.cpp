@@ -59,6 +59,28 @@ std::map<Axes, int> regions_under_stencils(const Program& program) {
   return shifted;
 }
 
+/// The regions of arrays that are scanned or reduced along their last dimensions, with how many
+/// come before those. Whole lines need no round, and can be used while they are in the cache.
+std::map<Axes, int> regions_of_lines(const Program& program) {
+  std::map<Axes, int> kept_ranks;
+  for_each_sweep(program, [&](const Sweep& sweep) {
+    const auto* lines = std::get_if<Lines>(&sweep.tasks[0].work);
+    if (!lines || lines->kept.empty()) return;
+    const int kept = int(lines->kept.size());
+    // Each tile would need all of an operand that is the same in every line, as x is in A x.
+    const auto is_common = [&](const Expr* read) {
+      return !uses(*read, std::span(program.indices).first(kept)) && uses(*read, program.indices);
+    };
+    if (std::ranges::max(lines->kept) >= kept ||
+        (!program.reductions[lines->reduction].is_scan() &&
+         std::ranges::any_of(elements_read(sweep.tasks[0]), is_common)))
+      return;
+    int& known = kept_ranks.emplace(sweep.region.axes, kept).first->second;
+    known = std::min(known, kept);
+  });
+  return kept_ranks;
+}
+
 /// Whether the element is like `fine[2 * i, 2 * j + 1]` in a sweep over (i, j).
 bool is_on_finer_level(const Program& program, const Expr& element, int rank) {
   if (std::ssize(element.operands) != rank) return false;
@@ -383,6 +405,10 @@ class Settler {
       in_order_.erase(axes);
       layer_ranks_.erase(axes);
     }
+    for (const auto& [axes, kept] : regions_of_lines(program))
+      if (!whole_dimensions_.contains(axes) && !in_order_.contains(axes) &&
+          !layer_ranks_.contains(axes))
+        free_ranks_.emplace(axes, kept);
   }
 
   Done settle(Block& block, Done done) {

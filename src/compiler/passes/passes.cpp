@@ -48,6 +48,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
   run(mark_lifetimes, "mark_lifetimes");
   run(plan_saves, "plan_saves");
   if (fuse) run(stay_transposed, "stay_transposed");
+  if (fuse) run(loop_over_bands, "loop_over_bands");
 }
 
 }  // namespace tessel::passes

@@ -113,4 +113,9 @@ void plan_saves(ir::Program& program);
 /// since the other passes take equal regions to have one layout.
 void stay_transposed(ir::Program& program);
 
+/// Puts neighbouring sweeps with an axis in common into one loop over bands of it, and shrinks the
+/// arrays that live only there (ir/bands.h). No other pass knows such loops, so it follows them
+/// all.
+void loop_over_bands(ir::Program& program);
+
 }  // namespace tessel::passes

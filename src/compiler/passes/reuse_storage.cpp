@@ -5,6 +5,7 @@
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/liveness.h"
 #include "compiler/ir/walk.h"
+#include "compiler/passes/loop_over_bands.h"
 #include "compiler/passes/passes.h"
 
 namespace tessel::passes {
@@ -105,9 +106,12 @@ void overwrite_dying_arrays(Program& program) {
   const Liveness liveness(program);
   EffectAnalysis effects(program);
   std::map<const Statement*, Block> swaps;
+  // There a dying array shrinks to a band, which is better still.
+  const std::set<const Statement*> in_bands = sweeps_in_bands(program);
   for_each_block(program, [&](Block& block) {
     for (Statement& statement : block)
-      if (statement.as<Sweep>() && !effects.of(statement).can_fail)
+      if (statement.as<Sweep>() && !in_bands.contains(&statement) &&
+          !effects.of(statement).can_fail)
         swaps[&statement] = overwrite_inputs(program, statement, liveness.after(statement));
   });
   for_each_block(program, [&](Block& block) {

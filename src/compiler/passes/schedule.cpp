@@ -48,9 +48,7 @@ class Scheduler {
   Block run() && {
     while (const auto next = choose()) {
       const Statement& statement = nodes_[*next].statement;
-      if (reduces_lines(program_, statement))
-        emit_lines(*next);
-      else if (statement.as<Sweep>())
+      if (statement.as<Sweep>())
         emit_sweep(*next);
       else if (statement.as<Round>())
         emit_together<Round>(*next);
@@ -173,17 +171,6 @@ class Scheduler {
     emit(first);
     for (Node& node : nodes_)
       if (node.state == State::in_open_sweep) node.state = State::done;
-  }
-
-  /// Reductions along dimensions of one region share a pass if nothing stands between them.
-  void emit_lines(std::size_t first) {
-    if (nodes_[first].effects.trusts_sizes) emit_checks_before(first);
-    std::vector<std::size_t> members = ready();
-    std::erase_if(members, [&](std::size_t i) {
-      return i != first && !can_share_pass(program_, nodes_[first].statement, nodes_[i].statement);
-    });
-    for (std::size_t i : members) emit_needs(i);
-    for (std::size_t i : members) emit(i);
   }
 
   bool join_one(Sweep& sweep) {
