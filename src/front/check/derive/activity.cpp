@@ -137,10 +137,11 @@ Name adjoint_of(Derivation& derivation, Name name) {
   if (name.is_array) {
     const tree::Array array = context.program.arrays[name.array()];
     const Type type = adjoint_type(array.element);
-    adjoint = array_like(
-        derivation,
-        {called(array.name), type, array.rank, array.factors, Storage::automatic, array.span},
-        box_of(derivation, name.array()), {Border::constant, zero(type)});
+    // Left to the compiler, an adjoint that only a few scatters fill would be taken for a matrix.
+    const Storage storage = array.storage == Storage::sparse ? Storage::automatic : Storage::dense;
+    adjoint = array_like(derivation,
+                         {called(array.name), type, array.rank, array.factors, storage, array.span},
+                         box_of(derivation, name.array()), {Border::constant, zero(type)});
   } else {
     const tree::Variable variable = context.program.variables[name.variable()];
     adjoint = new_variable(context, {called(variable.name), variable.span},

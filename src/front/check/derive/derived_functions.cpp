@@ -320,7 +320,7 @@ class Deriver {
     tree::Block code = collect(context_, write);
     const NameSet outputs = derive::Uses(context_, code).written;
     derive::prune(context_, code, outputs);
-    forward_copies(derivation_, code);
+    derive::forward_copies(context_, code);
     derive::prune(context_, code, outputs);
     derive::Copier(derivation_).emit_copy(code);
   }

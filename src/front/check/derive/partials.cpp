@@ -148,14 +148,16 @@ Expr unless_zero(const Expr& tested, Expr value) {
 
 class ChainRule {
  public:
-  explicit ChainRule(Derivation& derivation)
-      : derivation_(derivation), context_(derivation.context) {}
+  ChainRule(Derivation& derivation, const Site& statement)
+      : derivation_(derivation), context_(derivation.context), own_indices_(statement.indices) {}
 
   void pull(const Site& site, const Expr& expr, const Expr& seed) {
     if (is_zero(seed) || !is_varied(derivation_, expr)) return;
     spend(context_, node_count(seed) / 8, derivation_.place);
     const Op root = root_of(expr).op;
     if (root == Op::variable || root == Op::element) return terms.push_back({site, expr, seed});
+    if (site.indices == own_indices_ && is_worth_storing(site, expr, seed))
+      return pull(site, expr, computed_over(derivation_, site, seed));
     const std::vector<Expr>& operands = expr.operands;
     switch (expr.op) {
       case Op::negate:
@@ -196,6 +198,20 @@ class ChainRule {
   std::vector<Term> terms;
 
  private:
+  /// Whether a slow seed is about to be copied into the terms of several operands.
+  bool is_worth_storing(const Site& site, const Expr& expr, const Expr& seed) const {
+    const auto is_slow = [&](const Expr& part) {
+      return (part.op == Op::divide && has_floats(part.type) && site.varies(part.operands[1])) ||
+             part.op == Op::call || part.builtin == B::power || part.builtin == B::sqrt ||
+             part.builtin == B::exp || part.builtin == B::log ||
+             tree::has(part.builtin, tree::kCallsLibrary);
+    };
+    const auto is_source = [&](const Expr& operand) { return is_varied(derivation_, operand); };
+    return (expr.op == Op::add || expr.op == Op::subtract || expr.op == Op::multiply) &&
+           std::ranges::all_of(expr.operands, is_source) &&
+           !reads_alike(expr.operands[0], expr.operands[1]) && find_expr(seed, is_slow);
+  }
+
   /// The seed takes the place of the active factor, so a product with a matrix stays one.
   void pull_product(const Site& site, const Expr& left, const Expr& right, const Expr& seed) {
     if (reads_alike(left, right))
@@ -360,6 +376,7 @@ class ChainRule {
 
   Derivation& derivation_;
   Context& context_;
+  const std::vector<VariableId> own_indices_;  // Nothing is stored for each index of a reduction.
   std::deque<tree::FunctionId> written_out_;
 };
 
@@ -367,7 +384,7 @@ class ChainRule {
 
 std::vector<Term> terms_of(Derivation& derivation, const Site& site, Expr formula, Expr seed) {
   rewrite(formula, [](Expr& part) { part.update = Combine::none; });
-  ChainRule rule(derivation);
+  ChainRule rule(derivation, site);
   rule.pull(site, formula, seed);
   return std::move(rule.terms);
 }

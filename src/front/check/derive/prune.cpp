@@ -106,12 +106,16 @@ class Pruner {
   LoopState* innermost_ = nullptr;
 };
 
-std::optional<std::pair<Name, Name>> as_copy(Context& context, const Stmt& statement,
-                                             const NameSet& adjoints) {
+/// The target and the source, if the two then give the same wherever they are read.
+std::optional<std::pair<Name, Name>> as_copy(Context& context, const Stmt& statement) {
   const auto* store = std::get_if<tree::Parallel>(&statement.node);
   if (!store || store->value.op != Op::element) return std::nullopt;
   const ArrayId source(store->value.id);
-  if (source == store->array || !adjoints.contains(source) || !adjoints.contains(store->array) ||
+  const auto is_plain = [&](ArrayId array) {
+    const std::optional<Expr>& border = context.arrays[array].border.value;
+    return border && is_zero(*border) && context.program.arrays[array].storage == Storage::dense;
+  };
+  if (source == store->array || !is_plain(source) || !is_plain(store->array) ||
       !overwrites(context, statement) ||
       context.arrays[source].numbers != context.arrays[store->array].numbers ||
       !std::ranges::equal(store->value.operands, store->subscripts, reads_alike))
@@ -119,37 +123,32 @@ std::optional<std::pair<Name, Name>> as_copy(Context& context, const Stmt& state
   return std::pair(Name(store->array), Name(source));
 }
 
-void forward_copies(Context& context, Block& code, const NameSet& adjoints) {
+}  // namespace
+
+void forward_copies(Context& context, Block& code) {
   for (auto statement = code.begin(); statement != code.end(); ++statement) {
     if (auto* branch = std::get_if<tree::If>(&statement->node)) {
-      forward_copies(context, branch->then, adjoints);
-      forward_copies(context, branch->otherwise, adjoints);
+      forward_copies(context, branch->then);
+      forward_copies(context, branch->otherwise);
     }
-    if (auto* loop = std::get_if<tree::Loop>(&statement->node))
-      forward_copies(context, loop->body, adjoints);
-    const auto copy = as_copy(context, *statement, adjoints);
+    if (auto* loop = std::get_if<tree::Loop>(&statement->node)) forward_copies(context, loop->body);
+    const auto copy = as_copy(context, *statement);
     if (!copy) continue;
     for (Stmt& later : std::span(statement + 1, code.end())) {
       const NameSet written = Uses(context, std::span(&later, 1)).written;
-      if (written.contains(copy->first) || written.contains(copy->second)) break;
+      if (written.contains(copy->first) || written.contains(copy->second) ||
+          std::holds_alternative<tree::Loop>(later.node))
+        break;
       rename_reads(later, copy->first, copy->second);
     }
   }
 }
-
-}  // namespace
 
 NameSet prune(Context& context, Block& code, NameSet wanted) {
   Pruner pruner(context);
   pruner.mark(code, wanted);
   pruner.sweep(code);
   return wanted;
-}
-
-void forward_copies(Derivation& derivation, Block& code) {
-  NameSet adjoints;
-  for (const auto& [name, adjoint] : derivation.adjoints) adjoints.insert(adjoint);
-  forward_copies(derivation.context, code, adjoints);
 }
 
 }  // namespace tessel::check::derive

@@ -9,8 +9,8 @@ namespace tessel::check::derive {
 /// the end. Gives the names whose values at the start still matter.
 NameSet prune(Context& context, Block& code, NameSet wanted);
 
-/// After `a = b`, where both are adjoints, reads `b` in place of `a` for as long as both stay the
-/// same. The compiler cannot do that for a read at a shift.
-void forward_copies(Derivation& derivation, Block& code);
+/// After `a = b`, where both are like adjoints, reads `b` in place of `a` for as long as both stay
+/// the same. The compiler cannot do that for a read at a shift.
+void forward_copies(Context& context, Block& code);
 
 }  // namespace tessel::check::derive

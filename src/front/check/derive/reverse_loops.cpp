@@ -35,7 +35,8 @@ Expr difference(Expr left, Expr right) {
 /// Several values of some names, each in a numbered slot.
 class Shelves {
  public:
-  /// Declares them, with `count` slots, which is at most the derivation's number of snapshots.
+  /// Declares them, with `count` slots. A variable's shelf is a small array, so if there is one,
+  /// `count` may be at most the derivation's number of snapshots.
   Shelves(Derivation& derivation, const NameSet& names, const Expr& count, std::string_view role)
       : derivation_(derivation) {
     for (const Name name : names) {
@@ -84,6 +85,7 @@ class Shelves {
     tree::Array array = context.program.arrays[name.array()];
     array.name = role + (array.name.empty() ? "a temporary array" : array.name);
     array.factors.insert(array.factors.begin(), 1);
+    if (array.storage != Storage::sparse) array.storage = Storage::dense;
     array.is_block_variable = false;
     array.size_origins.clear();
     ++array.rank;
@@ -220,7 +222,7 @@ class LoopReversal {
     if (loop_.counter) own.insert(loop_.counter->variable);
     for (const Name name : taped_) tapes_state_ |= !fits_on_tape(name, own);
     // A trip that keeps many temporary arrays is better run again.
-    tapes_state_ |= bytes_of(taped_) > kMostTapePerState * bytes_of(state_);
+    tapes_state_ |= width_of(taped_) > kMostTapePerState * width_of(state_);
     if (tapes_state_) taped_ = state_;
   }
 
@@ -236,12 +238,30 @@ class LoopReversal {
            context_.program.arrays[name.array()].rank < kernel::kMaxRank;
   }
 
-  /// For one index of each array.
-  double bytes_of(const NameSet& names) const {
-    double bytes = 0;
+  /// For one index, of those arrays that have as many dimensions as any of the state.
+  std::size_t width_of(const NameSet& names) const {
+    const auto rank_of = [&](Name name) {
+      return name.is_array ? context_.program.arrays[name.array()].rank : 0;
+    };
+    std::size_t bytes = 0;
     for (const Name name : names)
-      if (name.is_array) bytes += double(size_of(context_.program.arrays[name.array()].element));
+      if (name.is_array &&
+          std::ranges::none_of(state_, [&](Name other) { return rank_of(other) > rank_of(name); }))
+        bytes += size_of(context_.program.arrays[name.array()].element);
     return bytes;
+  }
+
+  /// Of the arrays among them.
+  Expr bytes_of(const NameSet& names) {
+    Expr total = real(0);
+    for (const Name name : names) {
+      if (!name.is_array) continue;
+      const auto width = double(size_of(context_.program.arrays[name.array()].element));
+      const Expr count =
+          make(Op::convert, Type::real(), {volume(box_of(derivation_, name.array()))});
+      total = plus(context_, std::move(total), times(real(width), count));
+    }
+    return total;
   }
 
   /// A loop whose body is what `trip` emits for each number.
@@ -367,12 +387,14 @@ class LoopReversal {
 
   /// Takes the first snapshot.
   Schedule start_schedule() {
-    const double ratio = bytes_of(taped_) > 0 ? bytes_of(state_) / bytes_of(taped_) : 1;
+    const bool may_grow = std::ranges::all_of(taped_, &Name::is_array);  // See Shelves.
     const auto constant = [&](Expr value) {
       return define(context_, {"", span_}, std::move(value));
     };
-    const Expr plan = constant(call_library(derivation_, "plan_segments",
-                                            {count_, integer(derivation_.snapshots), real(ratio)}));
+    const Expr plan =
+        constant(call_library(derivation_, "plan_segments",
+                              {count_, integer(derivation_.snapshots), bytes_of(state_),
+                               bytes_of(taped_), boolean(may_grow)}));
     const Expr slots = constant(field_of(plan, 2));
     Schedule schedule{
         constant(field_of(plan, 0)),
@@ -452,7 +474,7 @@ class LoopReversal {
     });
   }
 
-  static constexpr double kMostTapePerState = 4;
+  static constexpr std::size_t kMostTapePerState = 4;
 
   Derivation& derivation_;
   Context& context_;
