@@ -38,6 +38,7 @@ using Kind = protocol::Fault::Kind;
 void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
   epoch_.emplace(EpochState{roster, seat, job, Gauges(*setting_.activity, job.threads)});
   if (ranks().size() == 0) dismiss();
+  look_around_each_second();
   if (!job.saves || roster.is_spare(seat)) return;
   epoch_->copier = std::make_unique<Copier>(
       loop_,
@@ -277,12 +278,27 @@ void Crew::tick() {
   flush_lines();
   epoch_->gauges.tick(epoch_->board && epoch_->job.saves &&
                       epoch_->board->gate().holds(iteration()));
-  if (++epoch_->ticks % protocol::ticks::look_at_copies == 0 && epoch_->copier)
-    epoch_->copier->look_at_copies();
-  watch_workers();
-  watch_for_stalls();
   watch_disk();
   if (epoch_) watch_archive();
+}
+
+/// This takes a core from some worker for about a millisecond, and all workers wait for that one.
+/// So all nodes do it together, at each whole second of their clocks. Nothing else rests on those
+/// agreeing.
+void Crew::look_around_each_second() {
+  using namespace std::chrono_literals;
+  const auto now = std::chrono::system_clock::now();
+  const auto wait = std::chrono::ceil<std::chrono::seconds>(now + 1ms) - now;
+  epoch_->next_look = loop_.after(wait, [this, wait] {
+    look_around_each_second();
+    if (epoch_->copier) epoch_->copier->look_at_copies();
+    if (wait < 500ms)
+      return;  // The epoch is new, or the node stood still. Too little has happened.
+    ++epoch_->looks;
+    epoch_->gauges.take_sample();
+    watch_workers();
+    watch_for_stalls();
+  });
 }
 
 /// None comes twice, since a second message would make TCP mend the loss of the first at once.
@@ -303,8 +319,7 @@ void Crew::note_round_trip(const protocol::Peer& other, std::chrono::nanoseconds
 
 void Crew::watch_workers() {
   constexpr int kSecondsPerLook = 5;
-  if (!epoch_->has_workers || epoch_->ticks % (kSecondsPerLook * protocol::ticks::second) != 0)
-    return;
+  if (!epoch_->has_workers || epoch_->looks % kSecondsPerLook != 0) return;
   const std::int64_t reached = iteration();
   const bool gets_on = std::exchange(epoch_->iteration_at_look, reached) != reached;
   std::vector<int> pids, awaited;
@@ -322,7 +337,7 @@ void Crew::watch_workers() {
 }
 
 void Crew::watch_for_stalls() {
-  if (!epoch_->has_workers || epoch_->ticks % protocol::ticks::second != 0) return;
+  if (!epoch_->has_workers) return;
   epoch_->stalls = epoch_->stall_watch.look(
       rank_of(0), {&epoch_->board->vitals(0), std::size_t(count())}, workers_->pids(),
       [this] { return encoding::decode<job::Job>(epoch_->job.payload).value().executable.plan; });

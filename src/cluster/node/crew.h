@@ -87,7 +87,8 @@ class Crew final : public protocol::Crew {
     Blockage blockage{Blockage::Spins::count_as_sleep};
     StallWatch stall_watch;
     std::vector<protocol::Stall> stalls;
-    std::int64_t ticks = 0, iteration_at_look = 0;
+    net::Wait next_look;
+    std::int64_t looks = 0, iteration_at_look = 0;
     int blocked_s = 0;
   };
 
@@ -98,6 +99,7 @@ class Crew final : public protocol::Crew {
   void take_line(says::Line line);
   void flush_lines();
   void fail(protocol::Fault::Kind kind, std::string text);
+  void look_around_each_second();
   void watch_workers();
   void watch_for_stalls();
   void watch_disk();

@@ -98,7 +98,7 @@ double Gauges::wake_between(const Sample& first, const Sample& last) {
 
 void Gauges::tick(bool held) {
   running_.held_ticks += held;
-  if (++running_.ticks % protocol::ticks::second == 0) take_sample();
+  ++running_.ticks;
 }
 
 void Gauges::take_sample() {
@@ -202,15 +202,15 @@ protocol::Health Gauges::health_between(const Sample& first, const Sample& last)
   const Sample& a_second_ago = samples_.end()[-2];
   const std::chrono::duration<double> disk_busy = last.disk.busy - a_second_ago.disk.busy;
   const double lost = std::max(0.0, gain(&Sample::lost));
-  protocol::Health health{
-      .processors = name_processors(),
-      .starved = float(starvation_between(first, last)),
-      .disk_busy = float(disk_busy / (last.disk.time - a_second_ago.disk.time)),
-      .held = float(last.held_ticks - a_second_ago.held_ticks) / protocol::ticks::second,
-      .written_bytes = float(disk_.bytes - bytes_before_),
-      .wake_s = float(wake_between(first, last)),
-      .lost_per_s = float(lost / seconds),
-      .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
+  protocol::Health health{.processors = name_processors(),
+                          .starved = float(starvation_between(first, last)),
+                          .disk_busy = float(disk_busy / (last.disk.time - a_second_ago.disk.time)),
+                          .held = float(last.held_ticks - a_second_ago.held_ticks) /
+                                  float(std::max(1, last.ticks - a_second_ago.ticks)),
+                          .written_bytes = float(disk_.bytes - bytes_before_),
+                          .wake_s = float(wake_between(first, last)),
+                          .lost_per_s = float(lost / seconds),
+                          .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
   add_round_trips(health);
   health.working = work_between(first, last);
   health.age_s = std::chrono::duration<float>(std::chrono::steady_clock::now() - began_).count();

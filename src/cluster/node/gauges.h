@@ -1,4 +1,4 @@
-// Measures what protocol/health.h asks for. All of it costs well under a millisecond a second.
+// Measures what protocol/health.h asks for. All of it costs about a millisecond a second.
 #pragma once
 
 #include <sys/types.h>
@@ -24,6 +24,8 @@ class Gauges {
   void add_worker(pid_t pid, const Board::Vitals& vitals) { workers_.push_back({pid, &vitals}); }
   /// To be called every `protocol::kTickLength`. `held` says that the workers wait for a save.
   void tick(bool held);
+  /// To be called once a second.
+  void take_sample();
   void note_round_trip(const std::string& other, std::chrono::duration<double> time);
   /// How many round trips to time at this tick. A few a second show that all is well, but cannot
   /// tell 5% of late ones from 20%. So each late one is followed by some seconds of many.
@@ -58,7 +60,6 @@ class Gauges {
     const Board::Vitals* vitals;
   };
 
-  void take_sample();
   void sample_processors(Sample& sample) const;
   double starvation_between(const Sample& first, const Sample& last) const;
   static double wake_between(const Sample& first, const Sample& last);

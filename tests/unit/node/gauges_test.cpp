@@ -38,6 +38,7 @@ TEST(Gauges, SeeACrowdedProcessorABusyDiskAndTheMedianLink) {
     vitals.iterated_s = tick;
     vitals.waited_s = 0.25 * tick;
     gauges.tick(/*held=*/tick % 2 == 0);
+    if ((tick + 1) % protocol::ticks::second == 0) gauges.take_sample();
     std::this_thread::sleep_for(protocol::kTickLength / 4);
   }
   for (pid_t pid : spinners) {
