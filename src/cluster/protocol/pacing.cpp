@@ -67,6 +67,7 @@ std::vector<double> Pacer::failures(double now_s) const {
 void Pacer::note_swap() {
   saves_.clear();
   slowing_ = save_speed_ = stopped_s_ = {};
+  estimate();
 }
 
 Gate Pacer::first_gate() {
@@ -75,6 +76,7 @@ Gate Pacer::first_gate() {
 
 Gate Pacer::next_gate(const Gate& last, std::int64_t saved, const Pace& pace, double now_s) {
   learn(pace);
+  estimate();
   ++saves_since_failure_;
   const std::int64_t safe = longest_safe_interval(saved, now_s);
   const std::int64_t interval = std::min({cheapest_interval(pace), safe, ramp_});
@@ -113,25 +115,29 @@ Gate Pacer::gate_for(std::int64_t saved, std::int64_t interval, std::int64_t saf
   return {saved, saved + interval, saved + std::min(interval + lead, kMaxUnsavedIterations)};
 }
 
-double Pacer::cost(std::int64_t interval, double share) const {
-  const double iteration_s = iteration_alone_s();
-  if (iteration_s == 0 || saves_.empty()) return 0;
-  const double slowing = slowing_.median_from(0);
+void Pacer::estimate() {
   double speed = save_speed_.values.size() < 3 ? 1 : save_speed_.median();
   if (stopped_s_.median_from(0) == 0) speed = kLeastSpeed;
-  const double lead_s = (kMaxUnsavedIterations - interval) * iteration_s / (1 - slowing);
-
-  Recent lengths_s;  // Had the workers stood.
+  estimates_ = {iteration_alone_s(), staging_s_.median(), slowing_.median_from(0), speed};
+  Recent lengths_s;
   for (const Pace& save : saves_) lengths_s.add(save.held_s + speed * (save.save_s - save.held_s));
   // Disks stall now and then, and a lead hides that too. So each save counts, as far as one could.
-  const double longest_s = lengths_s.median() + kShortestInterval * iteration_s;
+  const double longest_s = lengths_s.median() + kShortestInterval * estimates_.iteration_s;
+  for (const double length_s : lengths_s.values)
+    estimates_.lengths_s.push_back(std::min(length_s, longest_s));
+}
+
+double Pacer::cost(std::int64_t interval, double share) const {
+  const auto& [iteration_s, staging_s, slowing, speed, lengths_s] = estimates_;
+  if (iteration_s == 0 || lengths_s.empty()) return 0;
+  const double lead_s = (kMaxUnsavedIterations - interval) * iteration_s / (1 - slowing);
   double sum_s = 0;
-  for (const double whole_s : lengths_s.values) {
-    const double length_s = share * std::min(whole_s, longest_s);
+  for (const double whole_s : lengths_s) {
+    const double length_s = share * whole_s;
     const double hidden_s = std::min(lead_s, length_s / speed);
     sum_s += std::max(0.0, length_s - (speed - slowing) * hidden_s);  // Rounding may go below 0.
   }
-  return (share * staging_s_.median() + sum_s / saves_.size()) / iteration_s;
+  return (share * staging_s + sum_s / lengths_s.size()) / iteration_s;
 }
 
 std::int64_t Pacer::cheapest_interval(const Pace& pace) const {

@@ -83,7 +83,15 @@ class Pacer {
     int age = 0;
   };
 
+  /// What the measurements come to. The workers may be waiting for the next gate, and some eighty
+  /// intervals are priced for that, so medians are taken only once.
+  struct Estimates {
+    double iteration_s = 0, staging_s = 0, slowing = 0, speed = 1;
+    std::vector<double> lengths_s;  // Of the recent saves, had the workers stood.
+  };
+
   void learn(const Pace& pace);
+  void estimate();
   double iteration_alone_s() const;
   /// In iterations, of a save with `share` of the usual bytes.
   double cost(std::int64_t interval, double share = 1) const;
@@ -97,6 +105,7 @@ class Pacer {
   Recent slowing_;     // The share of their time that workers lose beside a save.
   Recent save_speed_;  // Beside running workers, over that while they stand.
   Recent stopped_s_;   // A save for which they stand throughout.
+  Estimates estimates_;
   std::deque<double> failures_s_;
   std::int64_t ramp_ = kMaxUnsavedIterations;  // Short after a failure, and then doubled.
   int saves_since_failure_ = 0;
