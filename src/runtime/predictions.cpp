@@ -60,7 +60,15 @@ std::optional<dense::Relation> Predictor::Search::find(Keys& keys, std::size_t c
   const auto try_target = [&, all = keys] {
     keys = all;
     std::swap(keys.front(), keys[*target]);
-    return find_relation(patches_of(keys, arrays, tile), box, fit);
+    const std::vector<dense::Patch> patches = patches_of(keys, arrays, tile);
+    const bool has_steady = steady && steady->keys == keys;
+    constexpr double kSlackBits = 0.5;
+    if (has_steady && steady->relation.sampled_bits(patches, box) <= steady->bits + kSlackBits)
+      return std::optional(steady->relation);
+    std::optional<dense::Relation> found = find_relation(patches, box, fit);
+    if (found && (!has_steady || found->terms.size() <= steady->relation.terms.size()))
+      steady = Fitted{keys, *found, found->sampled_bits(patches, box)};
+    return found;
   };
   bytes_since += changed * box.size() * sizeof(double);
   ++saves;
@@ -69,6 +77,7 @@ std::optional<dense::Relation> Predictor::Search::find(Keys& keys, std::size_t c
     ++failures;
   }
   target.reset();
+  steady.reset();
 
   // A search takes milliseconds, so after each failure it waits for four times as many bytes. All
   // workers wait for one that searches, so those that keep failing try again at the same saves.

@@ -29,6 +29,14 @@ class Predictor {
     /// The place of the array that is predicted, among those that had changed.
     std::optional<std::size_t> target;
     RobustFit fit;
+    /// The shortest relation so far. A fit takes as long as packing a small tile, and keeps the
+    /// disks waiting, so this is used again while it does as well.
+    struct Fitted {
+      std::vector<std::uint64_t> keys;
+      dense::Relation relation;
+      double bits = 0;
+    };
+    std::optional<Fitted> steady;
     std::uint64_t bytes_since = 0;  // That have been saved since the last search.
     std::int64_t saves = 0;
     int vain_searches = 0;  // In a row.

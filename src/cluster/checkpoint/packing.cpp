@@ -15,7 +15,8 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 using Word = std::uint64_t;
-using Exponent = std::uint16_t;  // Or one of these, at the head of a block:
+using Exponent = std::uint16_t;       // Or one of these, at the head of a block:
+constexpr Exponent kWindow = 0x8000;  // Plus the exponent at its top.
 constexpr Exponent kPatched = 0xfff9, kSmoothWords = 0xfffa, kSmoothHalves = 0xfffb;
 constexpr Exponent kSingles = 0xfffc, kNarrow = 0xfffd, kZeros = 0xfffe, kPlain = 0xffff;
 
@@ -147,6 +148,91 @@ Single exponent_of_single(Single single) { return single >> kSingleMantissaBits 
   return into;
 }
 
+/// Four words. A block is 16 of these, and word i is in lane i % 4 of number i / 4.
+using Lanes [[gnu::vector_size(4 * sizeof(Word))]] = Word;
+using Quarters [[gnu::vector_size(sizeof(Lanes))]] =
+    std::uint16_t;  // Every processor compares these.
+constexpr int kLanes = 4, kVectors = kWords / kLanes, kRows = kVectors / 8 * kCodeBytes;
+constexpr int kCodeBits = 8 * kCodeBytes, kWindowBytes = kWords * kCodeBytes;
+constexpr Word kOutside = 7, kFurther = 0xff, kMiddle = 0x80;
+
+[[gnu::always_inline]] inline Lanes lanes_at(const std::byte* block, int vector) {
+  Lanes lanes;
+  std::memcpy(&lanes, block + vector * sizeof lanes, sizeof lanes);
+  return lanes;
+}
+
+/// What one pass over a block shows.
+struct Survey {
+  Word wide = 0;  // A bit for each word of more than 32 bits.
+  Word top = 0;   // Of the window that would hold most of the exponents.
+};
+
+/// Exponents count only so far from the median of three, or one zero would spoil their mean.
+[[gnu::always_inline]] inline Survey survey(const std::byte* block) {
+  constexpr Word kReach = 8, kAboveTheMean = 3;
+  const auto sample = [&](int i) { return exponent_of(load<Word>(block, i)); };
+  const auto [low, high] = std::minmax({sample(10), sample(30)});
+  const Word middle = std::max(std::clamp(sample(50), low, high), kReach);
+  const auto least = Quarters(Lanes{} + (middle - kReach));
+  const auto most = Quarters(Lanes{} + (middle + kReach));
+  Lanes wide{}, sum{};
+  Quarters highest{};
+#pragma GCC unroll 16
+  for (int vector = 0; vector < kVectors; ++vector) {
+    const Lanes words = lanes_at(block, vector);
+    wide |= -(words >> 32) >> 63 << kLanes * vector;
+    auto exponents = Quarters(words << 1 >> (kMantissaBits + 1));
+    exponents = exponents < most ? exponents : most;
+    highest = highest > exponents ? highest : exponents;
+    sum += Lanes(exponents > least ? exponents : least);
+  }
+  const auto tops = Lanes(highest);
+  const Word mean = (sum[0] + sum[1] + sum[2] + sum[3] + kWords / 2) / kWords;
+  return {wide[0] | wide[1] << 1 | wide[2] << 2 | wide[3] << 3,
+          std::min(std::max({tops[0], tops[1], tops[2], tops[3]}), mean + kAboveTheMean)};
+}
+
+/// A code is a sign, how far the exponent is below the top of the window, and a mantissa. The first
+/// 56 words take the eighth bytes of their places from the codes of the last 8, so no byte changes
+/// its lane. Null unless it beats `pack_alike`.
+[[gnu::always_inline]] inline std::byte* pack_window(const std::byte* __restrict block, Word top,
+                                                     std::byte* __restrict into) {
+  constexpr int kMostOutside = 8;
+  const auto tops = Quarters(Lanes{} + top), most = Quarters(Lanes{} + kOutside);
+  Lanes outside{}, last[2];
+  into = store(into, Exponent(kWindow + top));
+#pragma GCC unroll 16
+  for (int vector = kVectors - 1; vector >= 0; --vector) {
+    const Lanes words = lanes_at(block, vector);
+    const Quarters distance = tops - Quarters(words << 1 >> (kMantissaBits + 1));
+    const auto below = Lanes(distance < most ? distance : most);
+    outside |= (below + 1) >> 3 << kLanes * vector;
+    Lanes codes = (words >> 63 << 3 | below) << kMantissaBits | (words & kMantissaMask);
+    if (vector >= kRows) {
+      last[vector % 2] = codes;
+      continue;
+    }
+    codes |= last[vector % 2] >> vector / 2 * 8 << kCodeBits;
+    std::memcpy(into + vector * sizeof codes, &codes, sizeof codes);
+  }
+  Word left = outside[0] | outside[1] << 1 | outside[2] << 2 | outside[3] << 3;
+  if (std::popcount(left) > kMostOutside) return nullptr;
+  for (into += kWindowBytes; left != 0; left &= left - 1) {
+    const Word exponent = exponent_of(load<Word>(block, std::countr_zero(left)));
+    const Word near = std::min(exponent + kMiddle - top, kFurther);
+    into = store(into, std::uint8_t(near));
+    if (near == kFurther) into = store(into, Exponent(exponent));
+  }
+  return into;
+}
+
+/// Takes the smooth ways if they pay, and else null.
+[[gnu::always_inline]] inline std::byte* pack_if_smooth(const std::byte* block, std::byte* into) {
+  std::byte* const end = pack_smooth<Single>(block, into);
+  return end != nullptr ? end : pack_smooth<Word>(block, into);
+}
+
 /// Treats all words in one way. The first two loops are vectorised.
 [[gnu::always_inline]] inline std::byte* pack_alike(const std::byte* __restrict block,
                                                     std::byte* __restrict into) {
@@ -161,8 +247,7 @@ Single exponent_of_single(Single single) { return single >> kSingleMantissaBits 
   if (any == 0) return store(into, kZeros);
   if (std::min(load<Word>(block), load<Word>(block, kWords - 1)) <= kMantissaMask)
     if (std::byte* const end = pack_narrow<Word>(block, store(into, kNarrow))) return end;
-  if (std::byte* const end = pack_smooth<Single>(block, into)) return end;
-  if (std::byte* const end = pack_smooth<Word>(block, into)) return end;
+  if (std::byte* const end = pack_if_smooth(block, into)) return end;
 
   Word codes[kWords], far = 0;
   for (Word i = 0; i < kWords; ++i) {
@@ -204,12 +289,15 @@ Single exponent_of_single(Single single) { return single >> kSingleMantissaBits 
 
 TESSEL_WIDEST_VECTORS std::byte* pack_block(const std::byte* __restrict block,
                                             std::byte* __restrict into) {
-  constexpr int kFewWide = 24, kMostWide = 52;
-  Word wide = 0;
-  for (Word i = 0; i < kWords; ++i) wide |= Word{load<Word>(block, i) >> 32 != 0} << i;
-  // No other way does much better on a few words of full width among narrow ones.
+  constexpr int kFewWide = 24, kMostWide = 52, kNearlyFull = 44;
+  const auto [wide, top] = survey(block);
+  if (std::popcount(wide) > kMostWide && top > kTooFar) {
+    if (std::byte* const end = pack_if_smooth(block, into)) return end;
+    if (std::byte* const end = pack_window(block, top, into)) return end;
+  }
+  // No other way does much better on a few words of nearly full width among narrow ones.
   if (wide != 0 && std::popcount(wide) <= kFewWide &&
-      load<Word>(block, std::countr_zero(wide)) >> kWidestNarrow != 0)
+      load<Word>(block, std::countr_zero(wide)) >> kNearlyFull != 0)
     if (std::byte* const end = pack_patched(block, wide, into)) return end;
   std::byte* const end = pack_alike(block, into);
   if (wide == 0 || std::popcount(wide) > kMostWide) return end;
@@ -288,11 +376,41 @@ bool unpack_singles(std::span<const std::byte>& packed, std::byte* into) {
   return true;
 }
 
+bool unpack_window(std::span<const std::byte>& packed, Word top, std::byte* into) {
+  constexpr int kPlaces = kRows * kLanes, kLast = kWords - kPlaces;
+  const std::byte* body = take(packed, kWindowBytes);
+  if (!body) return false;
+  Block<Word> codes{};
+  for (int i = 0; i < kPlaces; ++i) {
+    codes[i] = load<Word>(body, i) << 8 >> 8;
+    codes[kPlaces + i % kLast] |= load<Word>(body, i) >> kCodeBits << i / kLast * 8;
+  }
+  for (const Word code : codes) {
+    const Word below = code >> kMantissaBits & kOutside;
+    Word exponent = top - below;
+    if (below == kOutside) {
+      const std::byte* stored = take(packed, 1);
+      if (!stored) return false;
+      exponent = top + load<std::uint8_t>(stored) - kMiddle;
+      if (load<std::uint8_t>(stored) == kFurther) {
+        stored = take(packed, sizeof(Exponent));
+        if (!stored) return false;
+        exponent = load<Exponent>(stored);
+      }
+    }
+    into = store(
+        into, code >> (kCodeBits - 1) << 63 | exponent << kMantissaBits | (code & kMantissaMask));
+  }
+  return true;
+}
+
 bool unpack_block(std::span<const std::byte>& packed, std::byte* into) {
   const std::byte* head = take(packed, sizeof(Exponent));
   if (!head) return false;
   const Exponent highest = load<Exponent>(head);
   if (highest == kZeros) return std::fill_n(into, kBlockBytes, std::byte{});
+  if ((highest & ~kExponentMask) == kWindow)
+    return unpack_window(packed, highest & kExponentMask, into);
   if (highest == kSingles) return unpack_singles(packed, into);
   if (highest == kPatched) return unpack_patched(packed, into);
   if (highest == kNarrow) return unpack_narrow<Word>(packed, into);

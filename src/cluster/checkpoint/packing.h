@@ -4,16 +4,17 @@
 // each block of 64 words is stored in one of these ways, after two bytes that say which:
 //
 //   zeros     nothing more
-//   doubles   the signs; seven bytes a word, with its mantissa and how far its exponent is below
-//             the block's highest; and two bytes for each exponent that is too far below
+//   window    seven bytes a word, with its sign, its mantissa and which of seven exponents it has;
+//             and a byte or three for each other exponent
+//   doubles   if those are many: the signs; seven bytes a word, with its mantissa and how far its
+//             exponent is below the block's highest; and two bytes for each that is too far below
 //   singles   the same for 128 floats, in 28 bits each with their signs
 //   narrow    for each eight words a width, and then that many bits of each: small integers, such
 //             as counts
 //   smooth    the first word, and then the third differences of the words, or of their halves, as
 //             narrow numbers: a field that varies slowly, or rising indices
 //   patched   which words are wide; the others, side by side, as narrow numbers; and the wide ones
-//   as
-//             they are: differences from a prediction that sometimes fails, or a sparse field
+//             as they are: differences from a prediction that sometimes fails, or a sparse field
 //   plain     as it is
 //
 // Doubles and floats that are not smooth come to 89%. No type need be known. Bytes after the last

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <numeric>
 #include <random>
+#include <utility>
 
 #include "base/hash.h"
 #include "base/processor.h"
@@ -127,6 +128,15 @@ TESSEL_WIDEST_VECTORS void sum_terms(std::span<const RowTerm> terms, std::span<d
   sum_in_steps<double, 1, 1>(terms, row);
 }
 
+/// The two ends of a row have no predictions.
+TESSEL_WIDEST_VECTORS void subtract(const Word* __restrict row, std::span<const double> predictions,
+                                    Word* __restrict differences) {
+  differences[0] = row[0];
+  for (std::size_t i = 0; i < predictions.size(); ++i)
+    differences[i + 1] = zigzag(row[i + 1] - std::bit_cast<Word>(predictions[i]));
+  differences[predictions.size() + 1] = row[predictions.size() + 1];
+}
+
 /// As checkpoint/packing.h would store differences of `factor` times these shares of their
 /// elements.
 double mean_bits(std::span<const double> misses, double factor) {
@@ -156,22 +166,54 @@ std::uint64_t Relation::write_differences(std::span<const Patch> arrays, const B
   const DefaultArithmetic arithmetic;
   const Box predicted = predicted_part(box);
   const int last = box.rank - 1;
-  std::vector<Word> row(box.extent(last));
+  const auto length = std::size_t(box.extent(last));
+  // Both the hash and the sink are far quicker on runs of some kB than on short rows.
+  constexpr std::size_t kRunWords = 1 << 10;
+  std::vector<Word> elements(kRunWords + length);
+  std::vector<Word> words(elements.size());
   std::vector<double> predictions(predicted.extent(last));
   Operands operands(*this, arrays);
   Hasher hasher;
+  std::size_t filled = 0;
+  const auto flush = [&] {
+    hasher.add(std::as_bytes(std::span(elements).first(filled)));
+    sink(std::as_bytes(std::span(words).first(std::exchange(filled, 0))));
+  };
   for_each_row(box, [&](Point position) {
-    std::memcpy(row.data(), arrays[0].at(position), row.size() * sizeof(Word));
-    hasher.add(std::as_bytes(std::span(row)));
+    const char* const row = arrays[0].at(position);
+    std::memcpy(&elements[filled], row, length * sizeof(Word));
     ++position[last];
     if (predicted.contains(position)) {
       sum_terms(operands.at(position), predictions);
-      for (std::size_t i = 0; i < predictions.size(); ++i)
-        row[i + 1] = zigzag(row[i + 1] - std::bit_cast<Word>(predictions[i]));
+      subtract(&elements[filled], predictions, &words[filled]);
+    } else {
+      std::memcpy(&words[filled], row, length * sizeof(Word));
     }
-    sink(std::as_bytes(std::span(row)));
+    if ((filled += length) >= kRunWords) flush();
   });
+  flush();
   return hasher.value();
+}
+
+double Relation::sampled_bits(std::span<const Patch> arrays, const Box& box) const {
+  constexpr int kRows = 12;
+  constexpr std::int64_t kLongestRow = 32;
+  const DefaultArithmetic arithmetic;
+  Box starts = predicted_part(box);
+  std::vector<double> predictions(std::min(kLongestRow, starts.extent(box.rank - 1)));
+  starts.high[box.rank - 1] -= std::ssize(predictions) - 1;
+  Operands operands(*this, arrays);
+  std::minstd_rand random;  // NOLINT(cert-*): results are compared from one save to the next.
+  double bits = 0;
+  for (int row = 0; row < kRows; ++row) {
+    const Point start = starts.position_at(std::int64_t(random()) % starts.size());
+    sum_terms(operands.at(start), predictions);
+    const auto* element = reinterpret_cast<const double*>(arrays[0].at(start));
+    for (const double prediction : predictions)
+      bits += double(std::bit_width(
+          zigzag(std::bit_cast<Word>(*element++) - std::bit_cast<Word>(prediction))));
+  }
+  return bits / double(kRows * predictions.size());
 }
 
 void Relation::add_predictions(std::span<const Patch> arrays, const Box& box) const {

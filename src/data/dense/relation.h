@@ -40,6 +40,9 @@ struct Relation {
   /// its difference from the prediction, zigzag coded. Returns the hash of the true elements.
   std::uint64_t write_differences(std::span<const Patch> arrays, const Box& box,
                                   const ByteSink& sink) const;
+  /// The mean width of those differences in a few rows, which are the same for each box. It takes
+  /// some microseconds.
+  double sampled_bits(std::span<const Patch> arrays, const Box& box) const;
   /// Turns such words, in the first array, back into its elements.
   void add_predictions(std::span<const Patch> arrays, const Box& box) const;
 };

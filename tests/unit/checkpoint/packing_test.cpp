@@ -90,6 +90,18 @@ TEST(Packing, AFewWideWordsDoNotWidenTheNarrowOnes) {
   }
 }
 
+TEST(Packing, AFewStrayExponentsCostAByteOrThreeEach) {
+  std::mt19937_64 random(1);
+  std::vector<double> values(20'000);
+  for (double& value : values) value = std::normal_distribution()(random);
+  const auto bits = [&] { return 64 * round_trip(std::as_bytes(std::span(values)), 2048); };
+  EXPECT_LT(bits(), 56.6);
+  for (const double stray : {1e6, -1e-30, 1e300, 0.0, double(NAN), 5e-324}) {
+    for (std::size_t i = random() % 64; i < values.size(); i += 500) values[i] = stray;
+    EXPECT_LT(bits(), 57.6) << stray;
+  }
+}
+
 TEST(Packing, DoublesAndZerosShrinkAndNoiseHardlyGrows) {
   std::mt19937_64 random(1);
   std::vector<double> values(300'000);
