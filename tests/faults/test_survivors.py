@@ -2,6 +2,7 @@
 
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -28,6 +29,27 @@ def test_the_workers_of_other_machines_outlive_a_loss(job, role):
     victim = job.followers()[0] if role == "follower" else job.coordinator()
     lost = ranks_on(job, victim)
     assert replaced_by(job, lambda: job.kill(victim)) == lost
+    job.finish()
+
+
+def connections_of(pid):
+    """The inodes of its established TCP sockets."""
+    own = {os.readlink(path) for path in Path(f"/proc/{pid}/fd").iterdir() if path.is_socket()}
+    rows = [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
+    return {row[9] for row in rows if row[3] == "01" and f"socket:[{row[9]}]" in own}
+
+
+def test_and_so_do_the_connections_between_them(integer_job):
+    job = integer_job.start(machines=4, spares=1, processes=4)
+    victim = job.followers()[0]
+    lost = ranks_on(job, victim)
+    survivors = [pid for rank, pid in workers(job).items() if rank not in lost]
+    with job.standing_still():
+        before = [connections_of(pid) for pid in survivors]
+    job.kill(victim)
+    job.wait_for_recovery()
+    with job.standing_still():
+        assert all(len(old) > 1 and len(old - connections_of(pid)) <= 1 for pid, old in zip(survivors, before))
     job.finish()
 
 

@@ -23,6 +23,7 @@ struct Greeting {
   std::int64_t sender;
   Nonce nonce;
   Proof proof;
+  std::uint64_t life = 0;  // The sender's, as in KeptLinks.
 };
 
 /// One side's view of one connection's handshake.

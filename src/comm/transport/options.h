@@ -12,6 +12,7 @@
 namespace tessel::transport {
 
 class Heap;
+class KeptLinks;
 class Network;
 
 /// The connection to a worker on another machine has broken, or could not be made.
@@ -39,6 +40,8 @@ struct Options {
   std::function<void(double seconds, Rank rank)> while_waiting;
   /// Once this is true, whatever waits or makes progress throws `EpochOver`.
   const std::atomic<bool>* is_over = nullptr;
+  /// TCP takes connections from here, and leaves its own when it is destroyed. It needs `is_over`.
+  KeptLinks* kept_links = nullptr;
 };
 
 }  // namespace tessel::transport

@@ -56,6 +56,9 @@ int error_on(const FileDescriptor& socket) {
   return error;
 }
 
+/// Of the address of a process that keeps links.
+std::string ending_of(std::uint64_t life) { return fmt::format("/{:x}", life); }
+
 [[noreturn]] void report_loss(Rank rank, const std::string& why) {
   throw LostContact(fmt::format("lost contact with worker {}: {}", rank, why), rank);
 }
@@ -65,6 +68,8 @@ int error_on(const FileDescriptor& socket) {
 TcpNetwork::TcpNetwork(Heap& heap, Rank rank, const Options& options)
     : heap_(heap),
       rank_(rank),
+      is_over_(options.is_over),
+      kept_(options.kept_links),
       secret_(options.secret),
       listener_(net::listen_on(options.host, options.ports)),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
@@ -77,6 +82,50 @@ TcpNetwork::TcpNetwork(Heap& heap, Rank rank, const Options& options)
   setsockopt(listener_.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &seconds, sizeof seconds);
   control(epoll_, EPOLL_CTL_ADD, listener_, {Subject::Kind::listener});
   control(epoll_, EPOLL_CTL_ADD, redial_timer_, {Subject::Kind::redial_timer});
+  if (!kept_) return;
+  address_ += ending_of(kept_->life());
+  for (auto& [other, link] : kept_->take(rank, options.host)) take_up(Rank(other), std::move(link));
+}
+
+TcpNetwork::~TcpNetwork() {
+  for (auto& [rank, peer] : peers_) {
+    const bool is_proved = peer.stage == Peer::Stage::open || peer.stage == Peer::Stage::kept;
+    if (kept_ && is_proved && peer.line.socket)
+      kept_->keep(peer.rank, {std::move(peer.line.socket), peer.life});
+  }
+}
+
+void TcpNetwork::take_up(Rank rank, KeptLinks::Link link) {
+  const std::string mark = mark_of(secret_, rank_, rank);
+  if (::send(link.socket.get(), mark.data(), mark.size(), MSG_NOSIGNAL) != std::ssize(mark)) return;
+  Peer& peer = peers_[rank] = {.rank = rank,
+                               .stage = Peer::Stage::kept,
+                               .line = {std::move(link.socket)},
+                               .life = link.life,
+                               .finder = MarkFinder(mark_of(secret_, rank, rank_))};
+  watch(peer, EPOLL_CTL_ADD, /*for_writing=*/false);
+}
+
+void TcpNetwork::seek_mark(Peer& peer) {
+  const int socket = peer.line.socket.get();
+  const ssize_t count = recv(socket, scratch_.get(), kScratchBytes, MSG_PEEK);
+  if (is_passing(count)) return;
+  if (count <= 0) return give_up_kept(peer);
+  if (*is_over_) throw EpochOver();  // The next epoch's mark may be among these.
+  const std::size_t old =
+      peer.finder.skip({reinterpret_cast<char*>(scratch_.get()), std::size_t(count)});
+  if (recv(socket, scratch_.get(), old, 0) != ssize_t(old)) return give_up_kept(peer);
+  if (!peer.finder.is_found()) return;
+  peer.stage = Peer::Stage::open;
+  write(peer);
+}
+
+/// No frame has been sent on it yet.
+void TcpNetwork::give_up_kept(Peer& peer) {
+  hang_up(peer.line);
+  if (!peer.is_vouched_for) return;  // It is dialled when it is needed.
+  peer.stage = Peer::Stage::dialling;
+  dial(peer);
 }
 
 void TcpNetwork::send(Rank to, Buffer message) {
@@ -126,13 +175,20 @@ bool TcpNetwork::progress(std::vector<Buffer>& arrived) {
 
 TcpNetwork::Peer& TcpNetwork::peer_at(Rank rank) {
   const auto [entry, is_new] = peers_.try_emplace(rank, Peer{.rank = rank});
-  if (is_new) dial(entry->second);
-  return entry->second;
+  Peer& peer = entry->second;
+  if (is_new) dial(peer);
+  // A machine that has fallen silent closes nothing.
+  if (peer.stage == Peer::Stage::kept && !std::exchange(peer.is_vouched_for, true) &&
+      (!peer.line.socket || !address_of_(rank).ends_with(ending_of(peer.life))))
+    give_up_kept(peer);
+  return peer;
 }
 
 void TcpNetwork::dial(Peer& peer) {
   TESSEL_CHECK(address_of_, "a message to another machine came before `connect`");
-  const sockaddr_in address = net::socket_address(net::Address::parse(address_of_(peer.rank)));
+  const std::string text = address_of_(peer.rank);
+  const sockaddr_in address =
+      net::socket_address(net::Address::parse(text.substr(0, text.find('/'))));
   peer.line = {net::tcp_socket()};
   peer.handshake = Handshake(rank_, peer.rank);
   net::tune(peer.line.socket);
@@ -189,12 +245,14 @@ bool TcpNetwork::hear_caller(std::list<Line>::iterator caller) {
   }
   Peer& peer = peers_.try_emplace(rank, Peer{.rank = rank}).first->second;
   const bool is_calling = peer.stage <= Peer::Stage::awaiting_answer;
-  if (!is_calling || (peer.line.socket && rank > rank_)) {
+  // Whoever calls has given up the connection that was kept.
+  if (peer.stage != Peer::Stage::kept && (!is_calling || (peer.line.socket && rank > rank_))) {
     hang_up(line);
     return false;
   }
   hang_up(peer.line);
   peer.line = std::move(line);
+  peer.life = peer.line.greeting.life;
   peer.handshake = handshake;
   net::tune(peer.line.socket);
   greet(peer, Step::answer, Peer::Stage::awaiting_confirmation);
@@ -203,6 +261,7 @@ bool TcpNetwork::hear_caller(std::list<Line>::iterator caller) {
 
 void TcpNetwork::serve(Peer& peer, std::uint32_t events, std::vector<Buffer>& arrived) {
   if (!peer.line.socket) return;
+  if (peer.stage == Peer::Stage::kept) return seek_mark(peer);
   if (peer.stage != Peer::Stage::open) return shake_hands(peer);
   if (events & ~EPOLLOUT) read(peer, arrived);
   if (events & EPOLLOUT && peer.stage == Peer::Stage::open) write(peer);
@@ -221,6 +280,7 @@ void TcpNetwork::shake_hands(Peer& peer) {
   const Step step = is_caller ? Step::answer : Step::confirm;
   if (heard == Heard::end || !peer.handshake.hear(step, peer.line.greeting, secret_))
     return call_again_later(peer);
+  peer.life = peer.line.greeting.life;
   if (is_caller) {
     greet(peer, Step::confirm, Peer::Stage::open);
   } else {
@@ -231,7 +291,8 @@ void TcpNetwork::shake_hands(Peer& peer) {
 
 /// A new socket has room for a greeting, unless it is broken.
 void TcpNetwork::greet(Peer& peer, Step step, Peer::Stage next) {
-  const Greeting greeting = peer.handshake.say(step, secret_);
+  Greeting greeting = peer.handshake.say(step, secret_);
+  greeting.life = kept_ ? kept_->life() : 0;
   if (::send(peer.line.socket.get(), &greeting, sizeof greeting, MSG_NOSIGNAL) != sizeof greeting)
     return call_again_later(peer);
   peer.stage = next;
@@ -244,6 +305,10 @@ void TcpNetwork::read(Peer& peer, std::vector<Buffer>& arrived) {
   const ssize_t count = readv(peer.line.socket.get(), pieces, std::size(pieces));
   if (is_passing(count)) return;
   if (count <= 0) return lose(peer, count == 0 ? "it closed the connection" : std::strerror(errno));
+  if (kept_ && *is_over_) {
+    hang_up(peer.line);  // The next epoch's mark may have been among these.
+    throw EpochOver();
+  }
   const std::size_t filled = std::min<std::size_t>(count, missing.size());
   peer.reader.take(filled, {scratch_.get(), count - filled}, peer.rank, heap_, arrived);
 }

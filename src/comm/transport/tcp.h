@@ -8,13 +8,15 @@
 #include "base/ids.h"
 #include "comm/transport/frames.h"
 #include "comm/transport/handshake.h"
+#include "comm/transport/kept_links.h"
 #include "comm/transport/network.h"
 #include "comm/transport/options.h"
 
 namespace tessel::transport {
 
 /// One TCP connection for each pair of workers that talk, made by whichever speaks first. Until its
-/// handshake is done, nothing is read from it but a greeting of fixed size.
+/// handshake is done, nothing is read from it but a greeting of fixed size. One that was kept from
+/// an earlier epoch begins with marks instead (kept_links.h).
 ///
 /// Connections from outside the job (*strangers*) cannot crowd out those from its workers
 /// (*colleagues*). Only so many are kept that have proved nothing, the oldest making way, and a
@@ -22,6 +24,7 @@ namespace tessel::transport {
 class TcpNetwork final : public Network {
  public:
   TcpNetwork(Heap& heap, Rank rank, const Options& options);
+  ~TcpNetwork() override;
 
   std::string address() const override { return address_; }
   void send(Rank to, Buffer message) override;
@@ -39,7 +42,7 @@ class TcpNetwork final : public Network {
     std::size_t heard = 0;
   };
   struct Peer {
-    enum class Stage { dialling, awaiting_answer, awaiting_confirmation, open, lost };
+    enum class Stage { dialling, awaiting_answer, awaiting_confirmation, open, lost, kept };
 
     Rank rank;
     Stage stage = Stage::dialling;
@@ -50,9 +53,16 @@ class TcpNetwork final : public Network {
     bool watches_writing = false;
     int failed_calls = 0;
     std::string loss;  // Why it is lost.
+    std::uint64_t life = 0;
+    /// While it is `kept`. It is vouched for once that rank is known to have the same process.
+    MarkFinder finder;
+    bool is_vouched_for = false;
   };
 
   Peer& peer_at(Rank rank);
+  void take_up(Rank rank, KeptLinks::Link link);
+  void seek_mark(Peer& peer);
+  void give_up_kept(Peer& peer);
   void dial(Peer& peer);
   void call_again_later(Peer& peer);
   void call_again();
@@ -69,6 +79,8 @@ class TcpNetwork final : public Network {
 
   Heap& heap_;
   Rank rank_;
+  const std::atomic<bool>* is_over_;
+  KeptLinks* kept_;
   std::string secret_, address_;
   FileDescriptor listener_, epoll_, redial_timer_;
   std::list<Line> callers_;  // Those that have proved nothing, oldest first.

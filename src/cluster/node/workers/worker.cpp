@@ -7,8 +7,10 @@
 #include "base/encoding.h"
 #include "base/files/fingerprint.h"
 #include "base/files/publishing/temporary.h"
+#include "base/large_memory.h"
 #include "cluster/node/spawning/cores.h"
 #include "cluster/node/workers/worker_host.h"
+#include "comm/transport/kept_links.h"
 #include "data/dense/array_files.h"
 #include "runtime/retained.h"
 #include "runtime/run.h"
@@ -60,7 +62,7 @@ WorkerOrder order_in(const FileDescriptor& file) {
 class EpochWorker {
  public:
   EpochWorker(const job::Job& job, const WorkerOrder& order, const WorkerStart& start,
-              FileDescriptor board, FileDescriptor memory)
+              FileDescriptor board, FileDescriptor memory, transport::KeptLinks& links)
       : job_(job),
         start_(start),
         rank_(order.first_rank + start.index),
@@ -73,7 +75,8 @@ class EpochWorker {
                    .rdma = order.rdma,
                    .secret = order.secret,
                    .while_waiting = std::bind_front(&EpochWorker::note_wait, this),
-                   .is_over = &board_.is_over()}),
+                   .is_over = &board_.is_over(),
+                   .kept_links = &links}),
         host_(job, order, start, board_, endpoint_.counters()) {}
 
   /// Returns when the epoch is over, if the worker is fit for another.
@@ -144,6 +147,7 @@ void run_worker(WorkerStart start) {
   auto job = encoding::decode<job::Job>(std::exchange(start.order, {})).value();
   const cpu_set_t all_cores = allowed_threads();
   runtime::Retained retained;
+  transport::KeptLinks links;
   for (WorkerOrder last;;) {
     ::pthread_setname_np(::pthread_self(), "tessel-standby");
     std::vector<FileDescriptor> shared;
@@ -163,9 +167,12 @@ void run_worker(WorkerStart start) {
                          collectives::Ownership(job.tiles, job.processes).tiles_of(rank));
     else
       retained.drop_arrays();
-    EpochWorker(job, order, start, std::move(shared[1]), std::move(shared[2])).serve(retained);
+    EpochWorker(job, order, start, std::move(shared[1]), std::move(shared[2]), links)
+        .serve(retained);
 
     last = std::move(order);
+    release_free_memory();  // Or arrays that are mostly untouched would be given pages, and
+                            // cleared.
     ::sched_setaffinity(0, sizeof all_cores, &all_cores);
     tell(start.channel.get(), says::StandingBy{});
   }

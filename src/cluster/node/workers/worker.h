@@ -8,9 +8,8 @@ namespace tessel::node {
 /// to one epoch after another (worker_pool.h). A call brings three descriptors: of a `WorkerOrder`,
 /// the board and the transport's memory.
 ///
-/// All that can carry a message is made anew for each epoch: that memory, the endpoint, its sockets
-/// and their secret. Only a `runtime::Retained` passes from one to the next. On any doubt the
-/// process exits instead.
+/// Those, the endpoint and its secret are new in each epoch. Only a `runtime::Retained` and the
+/// `transport::KeptLinks` pass from one to the next. On any doubt the process exits instead.
 void run_worker(WorkerStart start);
 
 }  // namespace tessel::node
