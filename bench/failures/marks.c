@@ -1,5 +1,5 @@
 // Notes in the file $MARKS when a worker begins an epoch, and ends an iteration.
-// It is both preloaded and called as an `extern fn`.
+// Each iteration also sleeps for $MARKS_SLEEP_MS. It is both preloaded and called as an `extern fn`.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -22,6 +22,8 @@ static void note(const char* what, long number) {
 
 long mark(long step) {
   note("step", step);
+  const char* sleep_ms = getenv("MARKS_SLEEP_MS");
+  if (sleep_ms && atoi(sleep_ms) > 0) usleep(1000 * atoi(sleep_ms));
   return 0;
 }
 
