@@ -6,6 +6,12 @@
 
 namespace tessel::runtime {
 
+void Retained::Array::drop(Form form) {
+  if (form == kElements) elements.reset();
+  if (form == kEntries) entries.clear();
+  if (form == kOperator) matrix.clear();
+}
+
 Retained::Versions Retained::versions_of(Worker& worker, const Instance& instance) {
   Versions versions{};
   if (!instance.is_sparse() && instance.is_as_read()) versions[kElements] = instance.version();
@@ -63,15 +69,22 @@ void Retained::narrow_to(job::Point point, TileRun tiles) {
   std::erase_if(saves_, [&](const auto& save) { return save.first != point; });
   for (auto& [serial, array] : arrays_) {
     const Versions saved = saves_[point][serial];
-    if (array.versions[kElements] != saved[kElements]) array.elements.reset();
-    if (array.versions[kEntries] != saved[kEntries]) array.entries.clear();
-    if (array.versions[kOperator] != saved[kOperator]) array.matrix.clear();
+    for (const Form form : {kElements, kEntries, kOperator})
+      if (array.versions.at(form) != saved.at(form)) array.drop(form);
   }
 }
 
 void Retained::drop_arrays() {
   saves_.clear();
   arrays_.clear();
+}
+
+bool Retained::has(const Instance& instance, Form form) const {
+  const auto found = arrays_.find(instance.serial);
+  if (found == arrays_.end()) return false;
+  const Array& array = found->second;
+  if (form == kElements) return array.elements.has_value();
+  return form == kEntries ? !array.entries.empty() : !array.matrix.empty();
 }
 
 bool Retained::give_elements(Worker& worker, const Instance& instance, dense::Array& target) {

@@ -41,6 +41,9 @@ class Retained {
 
   // While the next is restored. Each gives a form's tiles once, or none.
 
+  /// Whether it has one to try.
+  bool has(const Instance& instance, Form form) const;
+  void drop(const Instance& instance, Form form) { arrays_[instance.serial].drop(form); }
   bool give_elements(Worker& worker, const Instance& instance, dense::Array& target);
   std::vector<sparse::EntryList> give_entries(Worker& worker, const Instance& instance);
   /// Nothing writes to an operator, so if that fails its seal, this throws the `Damage`.
@@ -56,6 +59,8 @@ class Retained {
     std::vector<sparse::EntryList> entries;
     std::vector<sparse::Operator::Tile> matrix;
     std::optional<Damage> damage;  // What it means if the matrix has changed.
+
+    void drop(Form form);
   };
 
   static Versions versions_of(Worker& worker, const Instance& instance);

@@ -131,36 +131,45 @@ void add_operator(job::Snapshot& snapshot, const Instance& instance, const spars
 FormLoader::FormLoader(Worker& worker, std::span<const job::SavedImage> images, Instance& instance)
     : worker_(worker), team_(worker.team), images_(images), instance_(instance) {}
 
-bool FormLoader::each_tile(Form form, Need need, bool has_form,
+bool FormLoader::each_tile(Form form, Need need, const std::function<bool(Retained&)>& take,
                            const std::function<void(TileId, const Pieces&)>& load) {
   const Keys keys(instance_, form, need);
   std::map<TileId, Pieces> by_tile;
   bool lacks_some = false;
-  for (const job::SavedImage& image : images_.first(has_form ? 0 : images_.size())) {
+  for (const job::SavedImage& image : images_) {
     Pieces& pieces = by_tile[image.tile];
     for (const job::SavedImage::Piece& piece : image.pieces)
       if (keys.contains(piece.key)) pieces.push_back(&piece);
     std::ranges::sort(pieces, {}, &job::SavedImage::Piece::key);
     lacks_some |= pieces.empty() || pieces.back()->key != keys.of(pieces.size() - 1, pieces.size());
   }
-  const auto any_lacks_some = [&] {
-    TESSEL_CHECK(need == Need::optional || !lacks_some, "a saved array lacks a piece");
-    return need == Need::optional && collectives::max_of_all(team_, lacks_some) > 0;
+  TESSEL_CHECK(need == Need::optional || !lacks_some, "a saved array lacks a piece");
+  const auto for_any = [&](bool is_so) {
+    return need == Need::optional && collectives::max_of_all(team_, is_so) > 0;
   };
-  if (any_lacks_some()) return false;
+  Retained* const retained = worker_.retained;
+  const bool is_retained = retained != nullptr && retained->has(instance_, form);
+  if (for_any(lacks_some && !is_retained)) {
+    if (is_retained) retained->drop(instance_, form);  // Reading the input needs the room.
+    return false;
+  }
+  // Survivors check their seals while newcomers load.
+  if (is_retained && take(*retained)) return !for_any(false);
   try {
-    for (const auto& [tile, pieces] : by_tile) load(tile, pieces);
+    if (!lacks_some)
+      for (const auto& [tile, pieces] : by_tile) load(tile, pieces);
   } catch (const WorldError&) {
     if (need == Need::required) throw;
     lacks_some = true;
   }
-  return !any_lacks_some();
+  return !for_any(lacks_some);
 }
 
 bool FormLoader::elements(dense::Array& target) {
-  const bool has_form =
-      worker_.retained && worker_.retained->give_elements(worker_, instance_, target);
-  return each_tile(kElements, Need::optional, has_form, [&](TileId number, const Pieces& pieces) {
+  const auto take = [&](Retained& retained) {
+    return retained.give_elements(worker_, instance_, target);
+  };
+  return each_tile(kElements, Need::optional, take, [&](TileId number, const Pieces& pieces) {
     const dense::Tile& tile = target.tile(number);
     for (const job::SavedImage::Piece* piece : pieces) {
       const ByteSource source = piece->open();
@@ -175,11 +184,14 @@ bool FormLoader::elements(dense::Array& target) {
 
 std::optional<sparse::Sorted> FormLoader::entries(const plan::Array& declared, Need need) {
   sparse::Sorted sorted{{instance_.region, row_rank_of(declared)}, declared.element};
-  if (worker_.retained) sorted.tiles = worker_.retained->give_entries(worker_, instance_);
+  const auto take = [&](Retained& retained) {
+    sorted.tiles = retained.give_entries(worker_, instance_);
+    return !sorted.tiles.empty();
+  };
   const auto load = [&](TileId, const Pieces& pieces) {
     join(pieces)(sorted.tiles.emplace_back());
   };
-  if (!each_tile(kEntries, need, !sorted.tiles.empty(), load)) return std::nullopt;
+  if (!each_tile(kEntries, need, take, load)) return std::nullopt;
   sorted.count = collectives::sum_of_all(team_, sorted.held());
   sorted.before = collectives::combine_earlier(team_, sorted.held(), std::plus());
   return sorted;
@@ -187,9 +199,12 @@ std::optional<sparse::Sorted> FormLoader::entries(const plan::Array& declared, N
 
 std::optional<std::vector<sparse::Operator::Tile>> FormLoader::operator_tiles(Need need) {
   std::vector<sparse::Operator::Tile> tiles;
-  if (worker_.retained) tiles = worker_.retained->give_operator(worker_, instance_);
+  const auto take = [&](Retained& retained) {
+    tiles = retained.give_operator(worker_, instance_);
+    return !tiles.empty();
+  };
   const auto load = [&](TileId, const Pieces& pieces) { join(pieces)(tiles.emplace_back()); };
-  if (!each_tile(kOperator, need, !tiles.empty(), load)) return std::nullopt;
+  if (!each_tile(kOperator, need, take, load)) return std::nullopt;
   return tiles;
 }
 

@@ -11,6 +11,7 @@
 
 namespace tessel::runtime {
 
+class Retained;
 struct Worker;
 
 enum class Need { optional, required };
@@ -36,8 +37,9 @@ class FormLoader {
  private:
   using Pieces = std::vector<const job::SavedImage::Piece*>;
 
-  /// Calls `load` for this worker's tiles in order, unless it `has_form` already.
-  bool each_tile(Form form, Need need, bool has_form,
+  /// Calls `load` for this worker's tiles in order, unless it has retained the form and can `take`
+  /// it.
+  bool each_tile(Form form, Need need, const std::function<bool(Retained&)>& take,
                  const std::function<void(TileId, const Pieces&)>& load);
 
   Worker& worker_;

@@ -7,6 +7,8 @@
 
 #include <system_error>
 
+#include <deque>
+
 #include "base/encoding.h"
 #include "base/errors.h"
 #include "base/hash.h"
@@ -101,18 +103,37 @@ class RemoteReader final : public CopyReader {
 
   bool read(std::uint64_t offset, std::span<std::byte> into) override {
     for (std::uint64_t done = 0; done < into.size(); done += Write::kMaxBytes) {
-      auto stretch = into.subspan(done, std::min(Write::kMaxBytes, into.size() - done));
-      send_header(socket_, FetchRequest{offset + done, stretch.size()});
-      const auto answer = receive_header<FetchAnswer>(socket_);
-      if (!answer.is_found) return false;
-      receive_all(socket_, stretch);
-      expect(hash_bytes(stretch) == answer.hash_of_bytes);  // Or a sound copy would seem damaged.
+      const auto stretch = into.subspan(done, std::min(Write::kMaxBytes, into.size() - done));
+      expect_read(offset + done, stretch.size());
+      while (asked_.front() != Stretch(offset + done, stretch.size())) {
+        std::vector<std::byte> unwanted(asked_.front().second);
+        take_answer(unwanted);
+      }
+      if (!take_answer(stretch)) return false;
     }
     return true;
   }
 
+  void expect_read(std::uint64_t offset, std::uint64_t bytes) override {
+    if (std::ranges::count(asked_, Stretch(offset, bytes)) > 0) return;
+    send_header(socket_, FetchRequest{offset, bytes});
+    asked_.emplace_back(offset, bytes);
+  }
+
  private:
+  using Stretch = std::pair<std::uint64_t, std::uint64_t>;  // An offset and a length.
+
+  bool take_answer(std::span<std::byte> into) {
+    asked_.pop_front();
+    const auto answer = receive_header<FetchAnswer>(socket_);
+    if (!answer.is_found) return false;
+    receive_all(socket_, into);
+    expect(hash_bytes(into) == answer.hash_of_bytes);  // Or a sound copy would seem damaged.
+    return true;
+  }
+
   FileDescriptor socket_;
+  std::deque<Stretch> asked_;  // And not yet answered.
 };
 
 }  // namespace

@@ -16,6 +16,7 @@
 
 #include "base/errors.h"
 #include "cluster/checkpoint/frozen_copy.h"
+#include "cluster/checkpoint/gathering.h"
 #include "cluster/checkpoint/receive_window.h"
 
 namespace tessel::checkpoint::bulk {
@@ -75,6 +76,9 @@ struct Delivery {
 Delivery receive(const FileDescriptor& socket, ReceiveWindow& window);
 
 std::unique_ptr<CopyReader> fetch_from(const DockAddress& dock, const CopyName& copy);
+inline Origin origin_at(const DockAddress& dock, const CopyName& copy) {
+  return {copy.tiles, [=] { return fetch_from(dock, copy); }};
+}
 /// Answers requests until the connection fails.
 [[noreturn]] void serve(const FileDescriptor& socket, CopyReader& copy);
 

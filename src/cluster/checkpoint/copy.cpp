@@ -183,9 +183,9 @@ void CopyWriter::put(std::span<const Write> run, Use use) {
   }
 }
 
-void CopyWriter::fill_in(const Write& write, Use use) {
+void CopyWriter::fill_in(const Write& write) {
   const std::shared_lock in_use(descriptors_);
-  put({&write, 1}, use);
+  put({&write, 1});
 }
 
 void CopyWriter::reclaiming_if_full(Point point, Need need, const std::function<void()>& work) {
@@ -221,9 +221,9 @@ void CopyWriter::reserve(const std::function<std::uint64_t()>& bytes, Point poin
   });
 }
 
-bool CopyWriter::write(std::span<const Write> run) {
+bool CopyWriter::write(std::span<const Write> run, Use use) {
   std::shared_lock in_use(descriptors_);
-  reclaiming_if_full(run.front().point, Need::write, [&] { put(run); });
+  reclaiming_if_full(run.front().point, Need::write, [&] { put(run, use); });
   {
     std::lock_guard lock(mutex_);
     for (const Write& write : run) expected_ = std::max(expected_, write.count);

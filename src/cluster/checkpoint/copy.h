@@ -38,6 +38,8 @@ class CopyReader {
 
   /// False if the copy has no such bytes. Throws a WorldError if it is out of reach just now.
   virtual bool read(std::uint64_t offset, std::span<std::byte> into) = 0;
+  /// These bytes will probably be read next, after any others that have been named so.
+  virtual void expect_read(std::uint64_t /*offset*/, std::uint64_t /*bytes*/) {}
 
   struct Found {
     int slot = 0;  // Of its superblock.
@@ -51,7 +53,7 @@ class CopyReader {
   std::optional<Manifest> manifest(const Superblock& superblock);
   std::optional<Manifest> manifest(const CheckpointId& checkpoint);
   /// False unless the checksum is right.
-  bool read_part(const Part& part, std::span<std::byte> into);
+  virtual bool read_part(const Part& part, std::span<std::byte> into);
 };
 
 /// A file that is missing, or gives errors when it is read, is a copy without those bytes. Throws a
@@ -101,14 +103,14 @@ class CopyWriter {
   /// WorldError if they lack it. `bytes` is asked anew at each step, since making room lowers it.
   void reserve(const std::function<std::uint64_t()>& bytes, Point point);
 
+  /// Bytes that will be read `soon` go through the page cache.
+  enum class Use : std::uint8_t { soon, later };
   /// The writes are adjacent, and in order. True if they were the last of a checkpoint's, and all
   /// are now synced. Throws a WorldError if the disk is full or fails.
-  bool write(std::span<const Write> run);
+  bool write(std::span<const Write> run, Use use = Use::later);
 
-  /// For bytes that no checkpoint waits for. The next one syncs them. If they will be read `soon`,
-  /// they go through the page cache.
-  enum class Use : std::uint8_t { soon, later };
-  void fill_in(const Write& write, Use use);
+  /// For bytes that no checkpoint waits for. The next one syncs them.
+  void fill_in(const Write& write);
 
   /// Whether a file that it has open is no longer at its path.
   bool is_removed();

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <climits>
 #include <future>
+#include <ranges>
 
 #include "cluster/checkpoint/folders.h"
 #include "cluster/checkpoint/receive_window.h"
@@ -49,13 +50,16 @@ class Readers {
     for (Opened& copy : copies_) open(copy);
   }
 
-  /// False if it is optional, and no origin gives it.
-  bool read(const Part& part, std::span<std::byte> into) try {
+  /// False if it is optional, and no origin gives it. So many parts `ahead` are asked for with it.
+  bool read(const Part& part, std::span<std::byte> into, std::size_t ahead = 0) try {
     try_each(part.tile, [&](CopyReader& reader, std::span<const Part> theirs) {
       const auto name = [](const Part& one) { return std::pair(one.key, one.index); };
       const auto same = std::ranges::lower_bound(theirs, name(part), {}, name);
-      return same != theirs.end() && same->hash == part.hash && same->bytes == part.bytes &&
-             reader.read_part(*same, into);
+      if (same == theirs.end() || same->hash != part.hash || same->bytes != part.bytes)
+        return false;
+      for (const Part& next : std::span(same, theirs.end()) | std::views::take(1 + ahead))
+        if (next.bytes > 0) reader.expect_read(next.offset, next.bytes);
+      return reader.read_part(*same, into);
     });
     return true;
   } catch (const WorldError&) {
@@ -250,15 +254,6 @@ Gathered gather(const CheckpointId& checkpoint, TileRun tiles, const Origins& or
   return gathered;
 }
 
-void fetch_now(Backlog& backlog, const CheckpointId& checkpoint, const std::vector<Origin>& origins,
-               const Settle& settle) {
-  ReceiveWindow window;
-  share_out(backlog.size(), [&](const auto& next) {
-    Readers readers(checkpoint, {origins});
-    while (const auto item = next()) fetch(backlog[*item], readers, window, settle);
-  });
-}
-
 std::function<void()> fetch_later(std::shared_ptr<Backlog> backlog, const CheckpointId& checkpoint,
                                   const std::vector<Origin>& origins, Settle settle) {
   const auto readers = std::make_shared<Readers>(checkpoint, Origins{origins});
@@ -268,5 +263,28 @@ std::function<void()> fetch_later(std::shared_ptr<Backlog> backlog, const Checkp
     for (Owed& owed : *backlog) fetch(owed, *readers, window, settle);
   };
 }
+
+class OwedCopyReader::Elsewhere : public Readers {
+  using Readers::Readers;
+};
+
+OwedCopyReader::OwedCopyReader(std::unique_ptr<CopyReader> copy, const CheckpointId& checkpoint,
+                               const std::vector<Origin>& origins)
+    : copy_(std::move(copy)),
+      elsewhere_(std::make_unique<Elsewhere>(checkpoint, Origins{origins})) {}
+
+OwedCopyReader::~OwedCopyReader() = default;
+
+bool OwedCopyReader::read_part(const Part& part, std::span<std::byte> into) {
+  constexpr std::size_t kAhead = 2;  // They wait in the socket while this one is unpacked.
+  if (!part.is_optional() || !elsewhere_) return copy_->read_part(part, into);
+  const bool tries_here_first = !has_lacked_a_part_;
+  if (tries_here_first && copy_->read_part(part, into)) return true;
+  has_lacked_a_part_ = true;
+  return elsewhere_->read(part, into, kAhead) ||
+         (!tries_here_first && copy_->read_part(part, into));
+}
+
+void OwedCopyReader::drop_origins() { elsewhere_.reset(); }
 
 }  // namespace tessel::checkpoint

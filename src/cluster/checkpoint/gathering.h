@@ -70,12 +70,32 @@ Gathered gather(
 /// Is given the bytes of what was owed. It may throw to end the work.
 using Settle = std::function<void(const Owed&, std::span<const std::byte>)>;
 
-/// Fetches all of a backlog that the origins have, on several threads.
-void fetch_now(Backlog& backlog, const CheckpointId& checkpoint, const std::vector<Origin>& origins,
-               const Settle& settle);
-/// Returns the same work, for one thread. The origins are opened now, since the next save takes
-/// their names and superblocks.
+/// Returns the work of fetching all of a backlog that the origins have. The origins are opened now,
+/// since the next save takes their names and superblocks.
 std::function<void()> fetch_later(std::shared_ptr<Backlog> backlog, const CheckpointId& checkpoint,
                                   const std::vector<Origin>& origins, Settle settle);
+
+/// A worker's view of its machine's copy, which may still be owed optional parts. It reads those
+/// straight from the origins, so each worker has a stream of its own, and no disk write comes
+/// between. One thread at a time may read optional parts.
+class OwedCopyReader final : public CopyReader {
+ public:
+  OwedCopyReader(std::unique_ptr<CopyReader> copy, const CheckpointId& checkpoint,
+                 const std::vector<Origin>& origins);
+  ~OwedCopyReader() override;
+
+  bool read(std::uint64_t offset, std::span<std::byte> into) override {
+    return copy_->read(offset, into);
+  }
+  bool read_part(const Part& part, std::span<std::byte> into) override;
+  /// From now on it reads only the copy.
+  void drop_origins();
+
+ private:
+  class Elsewhere;
+  std::unique_ptr<CopyReader> copy_;
+  std::unique_ptr<Elsewhere> elsewhere_;
+  bool has_lacked_a_part_ = false;  // So it probably lacks the next too.
+};
 
 }  // namespace tessel::checkpoint

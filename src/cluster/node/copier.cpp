@@ -13,6 +13,7 @@ namespace tessel::node {
 namespace {
 
 namespace bulk = checkpoint::bulk;
+using bulk::origin_at;
 using checkpoint::Origin;
 using Kind = protocol::Fault::Kind;
 
@@ -20,10 +21,6 @@ Kind kind_of(const WorldError& error) {
   if (dynamic_cast<const DiskTrouble*>(&error)) return Kind::disk;
   if (dynamic_cast<const checkpoint::Damaged*>(&error)) return Kind::unreadable;
   return dynamic_cast<const bulk::Unreachable*>(&error) ? Kind::unreachable : Kind::trouble;
-}
-
-Origin origin_at(const protocol::DockAddress& dock, const checkpoint::CopyName& copy) {
-  return {copy.tiles, [=] { return bulk::fetch_from(dock, copy); }};
 }
 
 }  // namespace

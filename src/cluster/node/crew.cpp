@@ -112,6 +112,11 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .copy = setting_.store /
               checkpoint::CopyName{roster.epoch, roster.tiles_of(epoch_->seat)}.file_name(),
       .workers_on_host = setting_.options.simulated ? roster.processes : ranks().size()};
+  for (const protocol::CopySource& source : begin.sources) {
+    if (source.peer != roster.seats.at(epoch_->seat).peer &&
+        source.tiles.overlaps(roster.tiles_of(epoch_->seat)))
+      order.sources.push_back(source);
+  }
   order.cores = epoch_->cores.cores;
   order.closings = setting_.closings;
   order.changes = epoch_->job.changes;

@@ -58,9 +58,9 @@ void HeldCopy::begin(const checkpoint::CheckpointId& from, checkpoint::Origins o
     origins.nearest.insert(origins.nearest.begin(), own.begin(), own.end());
     checkpoint::Gathered gathered = checkpoint::gather(
         from, name_.tiles, origins,
-        [this](const Write& one) {
+        [this, use](const Write& one) {
           if (optional_bytes_ == 0) gathered_bytes_ += one.bytes.size();
-          write({&one, 1});
+          write({&one, 1}, use);
         },
         [&] {
           expect_open();
@@ -73,7 +73,7 @@ void HeldCopy::begin(const checkpoint::CheckpointId& from, checkpoint::Origins o
   std::unique_lock lock(planning_);
   planner_ = std::move(planner);
   lock.unlock();
-  fetch(take_over(backlog), std::move(origins.nearest), use);
+  plan_the_rest(take_over(backlog), std::move(origins.nearest));
   is_beginning_ = false;
   is_beginning_.notify_all();
 }
@@ -88,16 +88,13 @@ std::shared_ptr<checkpoint::Backlog> HeldCopy::take_over(
   return store_->backlogs[name_] = gathered;
 }
 
-void HeldCopy::fetch(const std::shared_ptr<checkpoint::Backlog>& backlog,
-                     std::vector<checkpoint::Origin> origins, Use use) try {
+void HeldCopy::plan_the_rest(const std::shared_ptr<checkpoint::Backlog>& backlog,
+                             std::vector<checkpoint::Origin> origins) try {
   const auto is_settled = [](const checkpoint::Owed& owed) { return owed.is_settled.load(); };
   if (!backlog || std::ranges::all_of(*backlog, is_settled)) return;
   std::erase_if(origins, [this](const auto& one) { return !one.tiles.overlaps(name_.tiles); });
-  const checkpoint::Settle write = std::bind_front(&HeldCopy::settle, this, use);
-  if (use == Use::soon)
-    checkpoint::fetch_now(*backlog, from_, origins, write);
-  else
-    the_rest_ = checkpoint::fetch_later(backlog, from_, origins, write);
+  the_rest_ =
+      checkpoint::fetch_later(backlog, from_, origins, std::bind_front(&HeldCopy::settle, this));
 } catch (const WorldError&) {
   expect_open();  // If the disk is broken, the next save says so.
 }
@@ -109,14 +106,14 @@ void HeldCopy::fetch_the_rest() try {
 }
 
 /// The planner is held during the write, so that it cannot give the place to another part.
-void HeldCopy::settle(Use use, const checkpoint::Owed& owed, std::span<const std::byte> bytes) {
+void HeldCopy::settle(const checkpoint::Owed& owed, std::span<const std::byte> bytes) {
   const std::shared_lock writing(store_->writing);
   expect_open();
   const Activity::Scope busy(*store_->activity);
   const std::scoped_lock lock(planning_);
   if (!planner_->still_lists(owed.parcel, owed.offset)) return;
   store_->activity->bytes += bytes.size();
-  writer_->fill_in({.offset = owed.offset, .bytes = bytes}, use);
+  writer_->fill_in({.offset = owed.offset, .bytes = bytes});
 }
 
 std::optional<Planner> HeldCopy::adopt() try {
@@ -161,7 +158,7 @@ std::optional<job::Point> HeldCopy::write_until_synced() {
   }
 }
 
-bool HeldCopy::write(std::span<const Write> run) try {
+bool HeldCopy::write(std::span<const Write> run, Use use) try {
   std::shared_lock writing(store_->writing);
   expect_open();
   Activity::Scope busy(*store_->activity);
@@ -169,7 +166,7 @@ bool HeldCopy::write(std::span<const Write> run) try {
     store_->activity->bytes += write.bytes.size();
     if (write.checkpoint_bytes > 0 && write.point > from_.point()) reserve_for(write);
   }
-  return writer_->write(run);
+  return writer_->write(run, use);
 } catch (const WorldError& error) {
   throw DiskTrouble(error.what());
 }

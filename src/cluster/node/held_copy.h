@@ -51,8 +51,8 @@ class HeldCopy {
   std::uint64_t claimed_bytes() const { return claimed_bytes_; }
 
   /// Adopts or gathers the checkpoint from which the epoch begins, unless that is the job's start.
-  /// `origins` are tried after this machine's own files. Unless workers will use the copy `soon`,
-  /// its optional parts are left for `fetch_the_rest`.
+  /// `origins` are tried after this machine's own files. Optional parts are left for
+  /// `fetch_the_rest`.
   void begin(const checkpoint::CheckpointId& from, checkpoint::Origins origins, Use use,
              const std::function<void()>& after_each_part);
   /// To be called once, after the epoch's first save.
@@ -69,10 +69,10 @@ class HeldCopy {
  private:
   std::optional<checkpoint::Planner> adopt();
   std::shared_ptr<checkpoint::Backlog> take_over(std::shared_ptr<checkpoint::Backlog> gathered);
-  void fetch(const std::shared_ptr<checkpoint::Backlog>& backlog,
-             std::vector<checkpoint::Origin> origins, Use use);
-  void settle(Use use, const checkpoint::Owed& owed, std::span<const std::byte> bytes);
-  bool write(std::span<const checkpoint::Write> run);
+  void plan_the_rest(const std::shared_ptr<checkpoint::Backlog>& backlog,
+                     std::vector<checkpoint::Origin> origins);
+  void settle(const checkpoint::Owed& owed, std::span<const std::byte> bytes);
+  bool write(std::span<const checkpoint::Write> run, Use use = Use::later);
   void reserve_for(const checkpoint::Write& last);
   std::uint64_t wanted_bytes() const;
   bool admit_optional(std::uint64_t bytes, job::Point point);

@@ -126,10 +126,10 @@ class Copies : public testing::Test {
           writer.write({&write, 1});
         },
         [] {});
-    fetch_now(*gathered.backlog, checkpoint, origins.nearest, [&](const Owed& owed, auto bytes) {
+    fetch_later(gathered.backlog, checkpoint, origins.nearest, [&](const Owed& owed, auto bytes) {
       EXPECT_TRUE(gathered.planner.still_lists(owed.parcel, owed.offset));
-      writer.fill_in({.offset = owed.offset, .bytes = bytes}, CopyWriter::Use::soon);
-    });
+      writer.fill_in({.offset = owed.offset, .bytes = bytes});
+    })();
     expect_to_read(checkpoint, expected, elsewhere.path / "gathered");
   }
 

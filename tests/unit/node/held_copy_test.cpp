@@ -113,7 +113,19 @@ TEST_F(OwedParts, AreFetchedByTheEpochThatAdoptsTheCopy) {
   guarded_.close();
   HeldCopy own{other_store_, {{3}, {0, 1}}};
   own.begin(again_, origins(), HeldCopy::Use::soon, [] {});
-  EXPECT_TRUE(has_its_part(own, again_));
+  save(own, {{3}, 50}, kept());
+  own.fetch_the_rest();
+  EXPECT_TRUE(has_its_part(own, {{3}, 50}));
+}
+
+TEST_F(OwedParts, AreReadFromTheOriginsMeanwhile) {
+  OwedCopyReader reader(read_copy(other_store_->directory / guarded_.name().file_name()),
+                        with_part_, origins().nearest);
+  const Part owed = reader.manifest(again_).value().parts.at(0);
+  std::vector<std::byte> bytes(kPageBytes);
+  EXPECT_TRUE(reader.read_part(owed, bytes) && std::ranges::equal(bytes, page_));
+  reader.drop_origins();
+  EXPECT_FALSE(reader.read_part(owed, bytes));
 }
 
 TEST_F(OwedParts, AreNotWrittenOverWhatHasTakenTheirPlace) {

@@ -8,6 +8,7 @@
 #include "base/files/fingerprint.h"
 #include "base/files/mounts.h"
 #include "base/job/kinship.h"
+#include "cluster/checkpoint/bulk.h"
 #include "runtime/memory_limit.h"
 
 namespace tessel::node {
@@ -70,7 +71,13 @@ void WorkerHost::load_checkpoint() {
   if (rank_ == 0) expect_private_keys(order_);
   tessel::TileRun own = collectives::Ownership(job_.tiles, job_.processes).tiles_of(Rank(rank_));
   wait_until([&] { return board_.copy_is_ready(); }, nullptr);
-  images_ = stager_.load(checkpoint::read_copy(order_.copy), order_.from, {own.begin, own.end});
+  std::vector<checkpoint::Origin> origins =
+      checkpoint::origins_in(directory_of(order_.copy), order_.from.epoch);
+  for (const protocol::CopySource& source : order_.sources)
+    origins.push_back(checkpoint::bulk::origin_at(source.dock, {order_.from.epoch, source.tiles}));
+  copy_ = std::make_shared<checkpoint::OwedCopyReader>(checkpoint::read_copy(order_.copy),
+                                                       order_.from, origins);
+  images_ = stager_.load(copy_, order_.from, {own.begin, own.end});
   if (rank_ == 0) saved_lines_ = unlogged_lines_.take_from(images_->front());
 }
 
@@ -158,6 +165,7 @@ void WorkerHost::running(std::int64_t iteration) {
   // Restoring is collective, so every tile has proved intact. Until now an older checkpoint might
   // have been needed, and this overwrites it.
   if (std::exchange(images_, std::nullopt)) {
+    copy_->drop_origins();
     stager_.stage_loaded(*this);
     trickle_.note_recovery(Seconds(Clock::now() - born_).count());
   }

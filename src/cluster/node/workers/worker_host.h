@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/job/host.h"
+#include "cluster/checkpoint/gathering.h"
 #include "cluster/checkpoint/stager.h"
 #include "cluster/checkpoint/trickle.h"
 #include "cluster/node/delivery.h"
@@ -96,6 +97,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   checkpoint::Trickle trickle_;
   const Clock::time_point born_ = Clock::now();
   UnloggedLines unlogged_lines_;
+  std::shared_ptr<checkpoint::OwedCopyReader> copy_;
   std::optional<std::vector<job::SavedImage>> images_;
   job::Point staged_;
   std::int64_t next_line_ = 0;

@@ -32,10 +32,11 @@ struct WorkerOrder {
   std::string copy;         // The file of this machine's tiles.
   int workers_on_host = 0;  // That share its memory. Simulated machines have one host.
   job::Changes changes;
-  std::vector<std::vector<int>> cores;  // For each worker, or empty; see cores.h.
-  TESSEL_FIELDS(cores, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
-                secret, job_directory, restarts, closings, saves, accept_older, from, epoch, copy,
-                workers_on_host, changes)
+  std::vector<protocol::CopySource> sources;  // The other machines that have some of its tiles.
+  std::vector<std::vector<int>> cores;        // For each worker, or empty; see cores.h.
+  TESSEL_FIELDS(sources, cores, job_name, machine, draft_mark, rows, first_rank, workers, host,
+                rdma, ports, secret, job_directory, restarts, closings, saves, accept_older, from,
+                epoch, copy, workers_on_host, changes)
 };
 
 namespace says {
