@@ -8,6 +8,7 @@
 #include "base/kernel/memo.h"
 #include "base/kernel/rows.h"
 #include "base/kernel/scalar.h"
+#include "base/kernel/short_rows.h"
 #include "base/kernel/subscripts.h"
 
 namespace tessel::kernel {
@@ -239,7 +240,17 @@ template <class T>
     for (int l = 0; l < kLanes; ++l) __builtin_memcpy(&tile[j][l], from + l * share + j, sizeof(T));
 }
 
-/// The same for elements of any type, a word at a time, so that each field of a tuple makes a
+/// to[l * step + j] = tile[j][l]: the reverse.
+template <class T>
+[[gnu::always_inline]] inline void store_transposed(T* to, int64_t step,
+                                                    const T (&tile)[kLanes][kLanes]) {
+  alignas(64) T rows[kLanes][kLanes];
+  deal(rows, tile[0], kLanes);
+#pragma GCC unroll 8
+  for (int l = 0; l < kLanes; ++l) __builtin_memcpy(to + l * step, rows[l], sizeof rows[l]);
+}
+
+/// As `deal`, for elements of any type, a word at a time, so that each field of a tuple makes a
 /// vector.
 template <class T>
 class Dealt {

@@ -174,13 +174,23 @@ loops::Code slice_for(const loops::Code& code, const Expr& local) {
   return slice;
 }
 
-void spell_recall(Writer& writer, const Region& region, const loops::Code& code, Speller& speller,
+void spell_recall(Writer& writer, const Region& region, const loops::Nest& nest, Speller& speller,
                   NestText& text) {
   const int last = region.rank() - 1;
+  const loops::Code& code = nest.per_index;
   std::vector<std::string> types;
+  std::string first_row;
   for (const loops::Instruction& instruction : code) {
     if (!instruction.remembered_along || !instruction.result) continue;
     const Expr& local = *instruction.result;
+    if (nest.short_row && instruction.remembered_along == 1U << last) {
+      text.per_call += fmt::format("alignas(64) {} recalled{}[tk::padded_length({})] = {{}};\n",
+                                   writer.type(local.type), local.id, *nest.short_row);
+      first_row +=
+          fmt::format("{{\n{}recalled{}[x] = {};\n}}\n", speller.spell(slice_for(code, local)),
+                      local.id, writer.expression(local));
+      continue;
+    }
     const std::string& type = types.emplace_back(writer.type(local.type));
     std::string first = "0";
     for (int d = 0; d <= last; ++d)
@@ -197,11 +207,18 @@ void spell_recall(Writer& writer, const Region& region, const loops::Code& code,
         index_at(writer, region, last, fmt::format("low{} + x", last)),
         speller.spell(slice_for(code, local)), writer.expression(local));
   }
-  if (types.empty()) return;
+  if (types.empty() && first_row.empty()) return;
   text.per_call += "constexpr bool recalls = false;\n";
-  text.recall =
-      fmt::format("constexpr bool recalls = true;\ncontext->memo->make_room<{}>(piece_size);\n{}",
-                  fmt::join(types, ", "), text.recall);
+  if (!types.empty())
+    text.recall = fmt::format("context->memo->make_room<{}>(piece_size);\n{}",
+                              fmt::join(types, ", "), text.recall);
+  if (!first_row.empty())
+    text.recall += fmt::format(
+        "if (filled == 0) [[unlikely]]\n#pragma GCC unroll 1\nfor (int64_t x = 0; x < length; ++x) "
+        "{{\n"
+        "tk::Speculative k{{context}};\n{}{}}}\n",
+        index_at(writer, region, last, fmt::format("low{} + x", last)), first_row);
+  text.recall = "constexpr bool recalls = true;\n" + text.recall;
 }
 
 }  // namespace
@@ -213,7 +230,7 @@ NestText spell(Writer& writer, const Region& region, const Operands& operands,
   text.per_call = speller.spell(nest.per_call);
   text.per_row = "constexpr int64_t x = 0;\n" + speller.spell(nest.per_row);
   text.per_index = speller.spell(nest.per_index);
-  spell_recall(writer, region, nest.per_index, speller, text);
+  spell_recall(writer, region, nest, speller, text);
   for (const loops::Limit& limit : nest.limits) text.limits += speller.spell(limit);
   if (const auto& interior = nest.interior) {
     text.sifters.clear();  // Both bodies have the same.

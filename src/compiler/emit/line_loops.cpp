@@ -13,7 +13,8 @@
 // states lies in lanes, and the whole strip is tested at once.
 //
 // Short lines along rows would not repay starting and combining lanes. They go side by side
-// instead, a line to each lane.
+// instead, a line to each lane, and so do a scan's, whose steps must wait for one another. Their
+// inputs are computed along the rows, and reach the lanes in square tiles that are transposed.
 
 #include "compiler/emit/line_loops.h"
 
@@ -379,7 +380,8 @@ class LineWriter {
             "for (int64_t l = 0; l < next - line; ++l) first[l * states.step[{d}]] = old[l];\n"
             "{several}}}\n}}\n"
             "else for (int64_t p{d} = low{d}; p{d} < high{d}; ++p{d}) {{\n{index}{one}}}\n",
-            "d"_a = d, "width"_a = width, "is_short"_a = is_short, "find"_a = find_states(),
+            "d"_a = d, "width"_a = width,
+            "is_short"_a = target_ && deals_tiles(d) ? "true" : is_short, "find"_a = find_states(),
             "several"_a = side_by_side(d, width),
             "index"_a = index_at(writer_, region_, d, fmt::format("p{}", d)), "one"_a = line));
   }
@@ -409,12 +411,89 @@ class LineWriter {
     const Lanes lanes(writer_, lines_.reduction, width);
     const std::string each = each_lane(std::to_string(width));
     const std::string trips = fmt::format(
-        "for (int64_t trip = 0; trip < length; ++trip) {{\n{}{{\nconst int64_t p{} = line + l;\n"
+        "for (int64_t trip = {}; trip < length; ++trip) {{\n{}{{\nconst int64_t p{} = line + l;\n"
         "InputChecker k{{context}};\n{}{}failures |= k.failures;\n{}}}\n}}\n",
+        deals_tiles(d) ? "length & -tk::kLanes" : "0",
         prefetch_later_lines(d, width) + each_index(std::to_string(width)), d,
         index_at(writer_, region_, d, "line + l"), start_row(), at("trip", take_in_lane(lanes)));
-    return with_lanes(lanes, each, fmt::format("first[l * states.step[{}]]", d),
-                      loops(lines_.reduced, trips));
+    return with_lanes(
+        lanes, each, fmt::format("first[l * states.step[{}]]", d),
+        loops(lines_.reduced, (deals_tiles(d) ? in_tiles(d, lanes, width) : "") + trips));
+  }
+
+  /// Whether lanes that are neighbours in dimension `d` would load or store with a stride, and
+  /// transposing would spare them that.
+  bool deals_tiles(int d) const {
+    const auto is_word = [](const Type& type) { return type.is_scalar() && size_of(type) == 8; };
+    const auto has_rows = [&](std::uint32_t i) {
+      return operands_.known_step(i) == 1 && operands_.moves_along(i, d);
+    };
+    return !writer_.plan.reductions[lines_.reduction].can_fail &&
+           std::ranges::all_of(
+               steps_.inputs,
+               [&](VariableId input) { return is_word(column_type(writer_.type_of(input))); }) &&
+           (target_ ? has_rows(*target_) && is_word(steps_.result)
+                    : std::ranges::any_of(text_.operands, has_rows));
+  }
+
+  /// Takes the rows of `width` lines as far as they have whole vectors, a strip at a time.
+  std::string in_tiles(int d, const Lanes& lanes, int width) const {
+    const Buffers inputs = buffers(kernel::kStrip);
+    std::string strips, rows, tiles;
+    std::vector<std::string> dealt;
+    for (std::size_t i = 0; i < steps_.inputs.size(); ++i) {
+      strips += fmt::format("alignas(64) {} strips{}[{}][tk::kStrip];\n",
+                            writer_.type(column_type(writer_.type_of(steps_.inputs[i]))), i, width);
+      rows += fmt::format("auto* const in{0} = strips{0}[row];\n", i);
+      tiles += fmt::format("const tk::Dealt tile{0}(strips{0}[group] + j, tk::kStrip);\n", i);
+      dealt.push_back(fmt::format("tile{}.at(t, lane)", i));
+    }
+    std::string step = this->step("accumulate", "state", dealt) + ";\n", results, stores;
+    if (target_) {
+      const std::string type = writer_.type(steps_.result);
+      const std::string give = fmt::format(
+          "results[t][lane] = {};\n", call_step(writer_, lines_.reduction, "finalize", "state"));
+      step = use_.form == Reduction::Form::exclusive_scan ? give + step : step + give;
+      results = fmt::format("alignas(64) {} results[tk::kLanes][tk::kLanes];\n", type);
+      stores = fmt::format(
+          "{{\nconst int64_t p{0} = line + group;\n{1}tk::store_transposed(a{2} + start + j, "
+          "view{2}.step[{0}], results);\n}}\n",
+          d, row_of(writer_, operands_, region_, *target_), *target_);
+    }
+    return fmt::format(
+        "for (int64_t start = 0; start + tk::kLanes <= length; start += tk::kStrip) {{\n"
+        "const int64_t count = tk::min<int64_t>(tk::kStrip, length - start) & "
+        "-tk::kLanes;\n{strips}"
+        "#pragma GCC unroll 1\nfor (int64_t row = 0; row < {width}; ++row) {{\n"
+        "const int64_t p{d} = line + row;\nInputChecker k{{context}};\n{index}{row}{rows}"
+        "failures |= k.failures;\nif (!is_cached) {{\n{prefetches}}}\n{fill}}}\n"
+        "for (int64_t j = 0; j < count; j += tk::kLanes)\n"
+        "#pragma GCC unroll 2\nfor (int group = 0; group < {width}; group += tk::kLanes) "
+        "{{\n{tiles}{results}"
+        "#pragma GCC unroll 8\nfor (int t = 0; t < tk::kLanes; ++t)\n"
+        "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int lane = 0; lane < tk::kLanes; ++lane) "
+        "{{\n"
+        "const int l = group + lane;\n{get}{step}{put}}}\n{stores}}}\n}}\n",
+        "strips"_a = strips, "width"_a = width, "d"_a = d,
+        "index"_a = index_at(writer_, region_, d, "line + row"), "row"_a = start_row(),
+        "rows"_a = rows, "prefetches"_a = prefetch_next_strip(d, width),
+        "fill"_a = along_strip("count", 1, inputs.stores), "tiles"_a = tiles, "results"_a = results,
+        "get"_a = lanes.get("lanes"), "step"_a = step, "put"_a = lanes.put("lanes"),
+        "stores"_a = stores);
+  }
+
+  /// The strip after next of the same row; or if that is past its end, of the next group's.
+  std::string prefetch_next_strip(int d, int width) const {
+    std::string code;
+    for (std::uint32_t i : text_.operands)
+      if (is_streamed(i))
+        code += fmt::format(
+            "if (length < tk::kStrip) tk::prefetch<tk::kStrip / 2>(a{0} + 2 * {1} * "
+            "view{0}.step[{2}]);\n"
+            "else tk::prefetch<tk::kStrip>(a{0} + start + tk::kStrip + (start + tk::kStrip < "
+            "length ? 0 : {1} * view{0}.step[{2}] - length));\n",
+            i, width, d);
+    return code;
   }
 
   /// A row goes into all the lanes while it can, then into the first vector, and then one by one.

@@ -23,9 +23,11 @@ class NestWriter {
         pipeline_(pipeline),
         nest_(spell(writer, region, operands, pipeline, nest)),
         last_(region.rank() - 1),
+        short_row_(nest.short_row),
         has_takers_(nest.has_takers) {
     if (last_ > 0 && nest_.columns.empty()) find_leaders();
     nest_.variables.insert(region.variable);
+    if (short_row_) padded_ = rows_to_pad(nest);
   }
 
   /// Which checker the loop over a row uses: kernel::Checked, Speculative, SpeculativeStores, or
@@ -33,7 +35,9 @@ class NestWriter {
   enum class Checks { as_they_come, by_row, speculative_stores, outside_rows };
 
   std::string write(Checks checks) const {
-    std::string code = open_loops(last_, checks == Checks::as_they_come ? "" : join_rows());
+    std::string code = open_loops(last_, checks == Checks::as_they_come ? ""
+                                         : short_row_ ? fmt::format("length = {};\n", *short_row_)
+                                                      : join_rows());
     code += "{\n" + start_row() + nest_.per_row + "{\n" + recall_row() + narrow_row() +
             row(checks) + "}\n";
     for (std::uint32_t i : nest_.columns) code += fmt::format("c{} += length;\n", i);
@@ -107,6 +111,33 @@ class NestWriter {
       if (first != nest_.operands.end() && *first != i) leaders_[i] = *first;
     }
     if (leaders_.size() < kLeastFollowers) leaders_.clear();
+  }
+
+  /// The operands whose short rows go into a kernel::PaddedRow, and whether each is stored. None,
+  /// if anything in the nest might notice the indices beyond the row's end.
+  std::map<std::uint32_t, bool> rows_to_pad(const loops::Nest& nest) const {
+    std::map<std::uint32_t, bool> rows;
+    for (const loops::Instruction& instruction : nest.per_index) {
+      if (instruction.remembered_along == 1U << last_) continue;
+      const auto* load = instruction.as<loops::Load>();
+      const auto* store = instruction.as<loops::Store>();
+      const auto needs_guard = [&](const Expr* value) {
+        return writer_.effects.of(*value).needs_guard();
+      };
+      if (instruction.remembered_along != 0 ||
+          std::ranges::any_of(values_of(instruction), needs_guard) ||
+          !(load || store || instruction.as<loops::Let>()))
+        return {};
+      if (!load && !store) continue;
+      const Expr& element = load ? load->element : store->element;
+      const std::uint32_t i = operands_.find(element).operand;
+      const plan::Operand& operand = operands_.list()[i];
+      if (operands_.known_step(i) != 1 || operand.before + operand.after > 0 || operand.guarded ||
+          !(element.type.is_float() || element.type.is_integer()))
+        return {};
+      rows[i] |= store != nullptr;
+    }
+    return rows;
   }
 
   std::string element_type(std::uint32_t operand) const {
@@ -215,6 +246,18 @@ class NestWriter {
       return row(before + start + nest_.per_index + after,
                  nest_.interior.empty() ? "" : before + start + nest_.interior + after, has_failed);
     };
+    if (checks == Checks::outside_rows && !padded_.empty()) {
+      std::string copies, pointers, stores;
+      for (const auto& [i, is_stored] : padded_) {
+        copies +=
+            fmt::format("tk::PaddedRow<{0}, {1}> row{2}(a{2});\n", element_type(i), *short_row_, i);
+        pointers += fmt::format("auto* const a{0} = row{0}.elements();\n", i);
+        if (is_stored) stores += fmt::format("row{}.store();\n", i);
+      }
+      return fmt::format("{}{{\nconstexpr int64_t length = tk::padded_length({});\n{}{}}}\n{}",
+                         copies, *short_row_, pointers,
+                         rows("tk::Speculative k{context};\n", "", "k.failed()"), stores);
+    }
     if (checks == Checks::outside_rows)
       return rows("tk::Speculative k{context};\n", "", "k.failed()");
     // GCC vectorises the noting of failures only if it is done once for each index.
@@ -277,9 +320,10 @@ class NestWriter {
   /// Strips are short enough to spread the prefetches out, and long enough for any vector.
   std::string row_in_strips(const std::string& body, const char* has_failed) const {
     static_assert(kernel::kStrip == 64);
-    if (streams().empty())
-      return fmt::format("{}#pragma GCC ivdep\nfor (int64_t x = start; x < length; ++x) {{\n{}}}\n",
-                         KernelSource::kLoopMark, body);
+    if (streams().empty() || short_row_)
+      return fmt::format(
+          "{}#pragma GCC ivdep\n{}for (int64_t x = start; x < length; ++x) {{\n{}}}\n",
+          KernelSource::kLoopMark, short_row_ ? "#pragma GCC unroll 1\n" : "", body);
     const std::string hand_over =
         !has_takers_
             ? ""
@@ -313,6 +357,8 @@ class NestWriter {
   const loops::Pipeline& pipeline_;
   NestText nest_;
   int last_;
+  std::optional<std::int64_t> short_row_;
+  std::map<std::uint32_t, bool> padded_;
   bool has_takers_;
   std::map<std::uint32_t, std::uint32_t> leaders_;  // By follower.
 };
@@ -414,27 +460,32 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
   const bool checks = can_fail(writer, {.per_index = nest.per_index});
   const bool may_speculate = is_repeatable(nest) && !may_do_harm(writer, nest);
   const bool is_hasty = may_speculate && may_speculate_stores(writer, nest);
-  if (!checks && !is_hasty)
-    return writer.add_kernel(KernelKind::block,
-                             guard + "tk::Checked k{context};\n" +
-                                 nest_writer.write(NestWriter::Checks::outside_rows) + store);
   const std::string loops = nest_writer.write(NestWriter::Checks::as_they_come) + store;
-  if (!may_speculate)
+  const bool speculates = checks || is_hasty;
+  if (speculates && !may_speculate)
     return writer.add_kernel(KernelKind::block, guard + "tk::Checked k{context};\n" + loops);
 
-  const std::string again = fmt::format("find_trap{}", writer.next_kernel().value);
-  return writer.add_kernel(
-      KernelKind::block,
-      // The second run must find the lanes as the first did.
-      guard + fmt::format(
-                  "tk::Speculative k{{context}};\n{}if (k.failed()) return {}(context, block);\n{}",
-                  nest_writer.write(is_hasty ? NestWriter::Checks::speculative_stores
-                                             : NestWriter::Checks::by_row),
-                  again, store),
-      fmt::format(
-          "[[gnu::{}, gnu::noinline]] static void {}({}) {{\ntk::Checked k{{context}};\n{}}}\n",
-          may_often_run_twice(nest) ? "flatten" : "cold", again, parameters_of(KernelKind::block),
-          loops));
+  // The careful version finds a failure, and serves rows that have not their usual length.
+  const std::string careful = fmt::format("find_trap{}", writer.next_kernel().value);
+  const std::string helper = fmt::format(
+      "[[gnu::{}, gnu::noinline]] static void {}({}) {{\ntk::Checked k{{context}};\n{}}}\n",
+      may_often_run_twice(nest) ? "flatten" : "cold", careful, parameters_of(KernelKind::block),
+      loops);
+  std::string body = guard;
+  if (nest.short_row)
+    body +=
+        fmt::format("if (block->high[{0}] - block->low[{0}] != {1}) return {2}(context, block);\n",
+                    region.rank() - 1, *nest.short_row, careful);
+  // A second run must find the lanes as the first did.
+  body += speculates
+              ? fmt::format(
+                    "tk::Speculative k{{context}};\n{}if (k.failed()) return {}(context, block);\n",
+                    nest_writer.write(is_hasty ? NestWriter::Checks::speculative_stores
+                                               : NestWriter::Checks::by_row),
+                    careful)
+              : "tk::Checked k{context};\n" + nest_writer.write(NestWriter::Checks::outside_rows);
+  return writer.add_kernel(KernelKind::block, body + store,
+                           speculates || nest.short_row ? helper : "");
 }
 
 }  // namespace tessel::emit

@@ -50,10 +50,11 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep) {
     verify_guards(program, shared, nests, "splitting");
     for (Nest& nest : nests) {
       const std::optional<Expr> true_within_limits = narrow_rows(program, sweep.region, nest);
+      if (has_columns) fix_short_rows(program, sweep.region, nest);
       // A ghost has no position in the region to be remembered by.
       if (!skew_of(sweep, tasks[0]).on_ghosts)
         remember_rows(program, sweep.region.rank(), dimensions_visited(sweep), pipeline, nest);
-      find_interior(program, sweep.region, nest, true_within_limits);
+      if (!nest.short_row) find_interior(program, sweep.region, nest, true_within_limits);
     }
     for (Nest& nest : nests) nest.span = tasks[0].span;
     nests.back().has_takers = has_takers;

@@ -31,8 +31,11 @@ std::vector<Nest> split_loop(const ir::Program& program, int rank, Pipeline& pip
 /// Finds the nest's limits. Gives the mask that they came from, if they say all of it.
 std::optional<Expr> narrow_rows(const ir::Program& program, const ir::Region& region, Nest& nest);
 
-/// Marks the costly values that many rows have in common. `visited` has a bit for each dimension
-/// that the nest runs over.
+/// Finds the nest's `short_row`.
+void fix_short_rows(const ir::Program& program, const ir::Region& region, Nest& nest);
+
+/// Marks the costly values that many rows have in common; in short rows, all such values. `visited`
+/// has a bit for each dimension that the nest runs over.
 void remember_rows(const ir::Program& program, int rank, unsigned visited, Pipeline& pipeline,
                    Nest& nest);
 

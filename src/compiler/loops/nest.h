@@ -93,6 +93,8 @@ struct Nest {
   Code per_call, per_row, per_index;
   std::vector<Limit> limits;  // A row has nothing to do beyond these.
   std::optional<Interior> interior;
+  /// If rows are short and cannot be joined, the length that nearly all blocks will give them.
+  std::optional<std::int64_t> short_row;
   bool has_takers = false;  // It completes columns that a kernel::Taker may be waiting for.
   Span span;                // Of its first task.
 };

@@ -57,6 +57,7 @@ std::string print(const ir::Program& program, const Pipeline& pipeline) {
       add("once", nest.per_call);
       add("for each row", nest.per_row);
       add_limits("only where", nest.limits);
+      if (nest.short_row) text += fmt::format("    rows have {} indices\n", *nest.short_row);
       add("for each index", nest.per_index);
       if (!nest.interior) continue;
       add("or, in the interior", nest.interior->per_index);

@@ -3,6 +3,7 @@
 //   [r in Traces, t in Time] y = x * exp(gain * t)
 //
 // It gets an instruction of its own, which the kernel runs only for the first of those rows.
+// Short rows keep such values on the stack, which repays even a load at a stride.
 #include <algorithm>
 #include <bit>
 #include <ranges>
@@ -41,6 +42,7 @@ class Rememberer {
   }
 
   void run(Nest& nest) {
+    has_short_rows_ = nest.short_row.has_value();
     for (const Instruction& instruction : nest.per_index)
       if (const auto* store = instruction.as<Store>()) stored_.insert(ir::array_of(store->element));
     for (const Instruction& instruction : nest.per_row)
@@ -66,6 +68,10 @@ class Rememberer {
       instruction.remembered_along = making_of(let->value).follows;
       return;
     }
+    if (const auto* load = instruction.as<Load>();
+        load && !ir::is_table(load->element) &&
+        is_same_in_short_rows(making_of(instruction), load->element.type))
+      instruction.remembered_along = last_;
     for (Expr* value : values_of(instruction)) {
       if (always_runs) lift_parts(*value);
       ir::walk(*value, [&](const Expr& part) {
@@ -76,7 +82,7 @@ class Rememberer {
 
   void lift_parts(Expr& expr) {
     const Making making = making_of(expr);
-    if (making.long_calls_follow == 0) return;
+    if (making.long_calls_follow == 0 && !has_short_rows_) return;
     if (!is_worth_it(expr)) {
       for (Expr& operand : ir::sure_operands(expr)) lift_parts(operand);
       return;
@@ -90,8 +96,16 @@ class Rememberer {
   /// Cheap work that brings in another dimension is left out, since it would multiply the bytes.
   bool is_worth_it(const Expr& expr) {
     if (expr.operands.empty() || !expr.type.is_number()) return false;
-    const auto [follows, long_calls_follow, must_stay] = making_of(expr);
-    return !must_stay && follows == long_calls_follow && (follows & last_) && (visited_ & ~follows);
+    const Making making = making_of(expr);
+    const auto [follows, long_calls_follow, must_stay] = making;
+    return is_same_in_short_rows(making, expr.type) ||
+           (!must_stay && follows == long_calls_follow && (follows & last_) &&
+            (visited_ & ~follows));
+  }
+
+  bool is_same_in_short_rows(const Making& making, const Type& type) const {
+    return has_short_rows_ && !making.must_stay && making.follows == last_ && type.is_number() &&
+           !type.is_complex();
   }
 
   Making making_of(const Instruction& instruction) {
@@ -123,8 +137,8 @@ class Rememberer {
   /// Of one operation, without its operands.
   Traits traits_of(const Expr& expr) {
     const tree::FunctionId callee(expr.id);
-    const ir::Effects effects =
-        expr.op == Op::call ? effects_.of(callee) : effects_.of_operation(expr);
+    ir::Effects effects = expr.op == Op::call ? effects_.of(callee) : effects_.of_operation(expr);
+    effects.trusts_subscripts = false;  // It is computed only at the nest's own indices.
     // Each read of a fetched table counts, and may make its element travel.
     Traits traits{ir::is_long_call(expr), effects.needs_guard() || effects.has_shortcut ||
                                               effects.visible ||
@@ -141,6 +155,7 @@ class Rememberer {
   const ir::Program& program_;
   ir::EffectAnalysis effects_;
   const unsigned visited_, last_;
+  bool has_short_rows_ = false;
   Pipeline& pipeline_;
   std::map<std::uint32_t, Making> known_;  // Of indices and locals.
   std::map<tree::FunctionId, Traits> functions_;

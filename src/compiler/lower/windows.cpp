@@ -1,9 +1,10 @@
 // A short sum over a window, such as  sum[d in -4..5](w[d + 4] * a[i + d]),  is a stencil. Written
 // out term by term it is served by ghosts and joins its neighbours' sweep; as a reduction along a
-// dimension it would cost a state for every index, and a round. So would a sum over a few layers of
-// an array, such as  sum[q in 0..9](f[q, i, j]).
+// dimension it would cost a state for every index, and a round. So would any sum of a few terms,
+// such as  sum[q in 0..9](f[q, i, j]).
 
 #include <algorithm>
+#include <ranges>
 
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
@@ -66,32 +67,22 @@ bool looks_up(const Expr& term, const tree::Domain& domain, const Site& site) {
   });
 }
 
-/// Whether each term reads whole rows of a dense array, and the statement may have many indices.
-bool reads_layers(const Builder& builder, const Expr& term, const tree::Domain& domain,
-                  const Site& site) {
+/// Whether a state for each of the site's indices would cost more than a few terms do. If the site
+/// has few indices, the terms' elements are spread over the tiles, and are best reduced there.
+bool is_better_as_terms(const Builder& builder, const Expr& term, const tree::Domain& domain,
+                        const Site& site) {
   constexpr std::int64_t kManyIndices = 64;
-  const auto is_long = [&](Axis axis) {
-    return builder.known_count(axis).value_or(kManyIndices) >= kManyIndices;
-  };
-  const auto is_layer = [&](const Expr& part) {
-    return part.op == Op::element && !is_table(part) && uses(part, domain.indices) &&
-           uses(part.operands.back(), site.space.indices) && has_plain_subscripts(part);
-  };
-  return std::ranges::any_of(site.space.region.axes, is_long) && contains(term, is_layer) &&
-         !reads_sparse(builder, term);
-}
-
-/// Whether the indices only pick among the components of elements, as in `v[p][d]`.
-bool reads_components(const Builder& builder, const Expr& term, const tree::Domain& domain,
-                      const Site& site) {
-  const auto is_component = [&](const Expr& part) {
-    return part.op == Op::small_element && uses(part.operands[1], domain.indices) &&
-           uses(part.operands[0], site.space.indices);
+  const auto is_long = [&](int d) {
+    return uses(term, {&site.space.indices[d], 1}) &&
+           builder.known_count(site.space.region.axes[d]).value_or(kManyIndices) >= kManyIndices;
   };
   const auto moves = [&](const Expr& part) {
     return part.op == Op::element && uses(part, domain.indices);
   };
-  return contains(term, is_component) && !contains(term, moves) && !reads_sparse(builder, term);
+  return uses(term, site.space.indices) && !reads_sparse(builder, term) &&
+         !looks_up(term, domain, site) &&
+         (!contains(term, moves) ||
+          std::ranges::any_of(std::views::iota(0, int(site.space.indices.size())), is_long));
 }
 
 /// Puts numbers in place of the indices, and drops the checks that they are then seen to pass.
@@ -116,8 +107,7 @@ std::vector<std::vector<std::int64_t>> window_of(const Builder& builder, const E
   const bool is_one =
       indices.size() == 1 && uses(terms, site.space.indices) && !reads_sparse(builder, terms);
   if (!(is_window || is_one ||
-        (indices.size() <= kMostLayers && (reads_layers(builder, terms, domain, site) ||
-                                           reads_components(builder, terms, domain, site)))) ||
+        (indices.size() <= kMostLayers && is_better_as_terms(builder, terms, domain, site))) ||
       indices.size() * node_count(terms) > kMostNodes ||
       (std::ssize(indices) > kMostUnrolled && looks_up(terms, domain, site) &&
        !reads_sparse(builder, terms)))
