@@ -67,6 +67,39 @@ BandPlan::BandPlan(Worker& worker, plan::StepId first) : worker_(worker) {
   for (BandSweep& member : sweeps_)
     for (BandSweep::Use& use : member.uses)
       use.may_be_shared |= shared.contains(use.operand.access.array);
+
+  const auto watch = [&](const plan::Access& access, bool with_subscripts) {
+    names_.insert(access.array);
+    for (const plan::Subscript& subscript : access.subscripts) {
+      if (with_subscripts && subscript.offset.slot) slots_.insert(*subscript.offset.slot);
+      for (const plan::Integer& factor : subscript.factors)
+        if (factor.slot) slots_.insert(*factor.slot);
+    }
+  };
+  for (const BandSweep& member : sweeps_) {
+    for (std::size_t at = 0; at < member.sweep->rank * sizeof(kernel::Range);
+         at += sizeof(std::int64_t))
+      slots_.emplace(member.sweep->region.value + at);
+    for (const BandSweep::Use& use : member.uses) watch(use.operand.access, use.may_be_shared);
+    if (member.sweep->anchor) watch(*member.sweep->anchor, true);
+  }
+}
+
+bool BandPlan::may_have_moved() {
+  std::swap(signs_, old_signs_);
+  signs_.clear();
+  for (const plan::Slot slot : slots_) signs_.push_back(worker_.frame.get<std::int64_t>(slot));
+  for (const plan::ArrayId name : names_) {
+    const Instance& array = worker_.instances.declared(name);
+    signs_.insert(signs_.end(), {std::intptr_t(array.layout.get()),
+                                 array.sparse ? -1 : int(array.format.border)});
+    for (const kernel::Range& range : std::span(array.region.ranges).first(array.region.rank))
+      signs_.insert(signs_.end(), {range.first, range.count, range.stride});
+  }
+  for (BandSweep& member : sweeps_)
+    for (BandSweep::Use& use : member.uses)
+      use.array = &worker_.instances.declared(use.operand.access.array);
+  return signs_ != old_signs_ || !worker_.stack.empty();
 }
 
 BandPlan::Arrays BandPlan::arrays_of(std::size_t count) const {
@@ -96,8 +129,8 @@ bool BandPlan::find_place(std::size_t number, BandSweep::Place& place) {
       (member.is_ordered() && worker_.threads.count() > 1))
     return false;
   place.reaches.assign(member.uses.size(), {});
-  for (std::size_t i = 0; BandSweep::Use & use : member.uses) {
-    const Instance& array = *(use.array = &instances.declared(use.operand.access.array));
+  for (std::size_t i = 0; const BandSweep::Use& use : member.uses) {
+    const Instance& array = *use.array;
     if (array.sparse || !dense::checked_size(array.region)) return false;
     if (use.may_be_shared) {
       const dense::Affine indices = indices_of(use.operand.access, place.region, worker_.frame);
@@ -132,13 +165,15 @@ bool BandPlan::has_aliases(std::size_t count) const {
 }
 
 bool BandPlan::update() {
+  if (!may_have_moved()) return false;
+  BandSweep::Place latest;
   std::size_t placed = 0;
   std::int64_t most_positions = 0;
   bool has_changed = false;
-  for (; placed < sweeps_.size() && find_place(placed, latest_); ++placed) {
-    most_positions = std::max(most_positions, latest_.region.size());
-    if (latest_ == sweeps_[placed].place) continue;
-    sweeps_[placed].place = latest_;
+  for (; placed < sweeps_.size() && find_place(placed, latest); ++placed) {
+    most_positions = std::max(most_positions, latest.region.size());
+    if (latest == sweeps_[placed].place) continue;
+    sweeps_[placed].place = latest;
     has_changed = true;
   }
   if (most_positions / worker_.team.tiles() < kLeastPositions || has_aliases(placed)) placed = 0;

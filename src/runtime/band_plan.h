@@ -66,6 +66,9 @@ class BandPlan {
   Arrays arrays_of(std::size_t count) const;
 
  private:
+  /// Whether the frame or an array differs in anything that a Place could rest on. It is far
+  /// cheaper than finding the places.
+  bool may_have_moved();
   /// Returns false if the sweep must run by itself.
   bool find_place(std::size_t number, BandSweep::Place& place);
   bool has_aliases(std::size_t count) const;
@@ -75,7 +78,9 @@ class BandPlan {
   Worker& worker_;
   std::vector<BandSweep> sweeps_;
   std::vector<std::unique_ptr<LineSweeper>> placers_;  // They only say where lines are reduced.
-  BandSweep::Place latest_;
+  std::set<plan::Slot> slots_;  // Of all the ints in regions and subscripts that matter.
+  std::set<plan::ArrayId> names_;
+  std::vector<std::int64_t> signs_, old_signs_;
   std::size_t placed_ = 0, count_ = 0;
 };
 

@@ -102,7 +102,8 @@ void BandLoop::open_from(std::size_t number) {
     member.binding = &binding;
     open_from(number + 1);
   };
-  if (member.line_sweeper) return member.line_sweeper->open_for_bands(go_on);
+  if (member.line_sweeper)
+    return member.line_sweeper->open_for_bands(member.planned.place.is_with_results, go_on);
   member.sweeper->run_instead([&](const Binding& binding) {
     member.sweeper->stages().begin_bands(binding, member.workspaces);
     go_on(binding);

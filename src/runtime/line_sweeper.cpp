@@ -157,9 +157,10 @@ void LineSweeper::run() {
   worker_.note_trap();
 }
 
-void LineSweeper::open_for_bands(const std::function<void(const Binding&)>& work) {
+void LineSweeper::open_for_bands(bool is_with_results,
+                                 const std::function<void(const Binding&)>& work) {
   if (scan_) return with_elements_.run_instead(work);
-  if (prefers_results()) return elsewhere_.run_instead(work);
+  if (is_with_results) return elsewhere_.run_instead(work);
   with_elements_.run_instead([&](const Binding& binding) {
     begin_states(binding);
     work(binding);

@@ -41,7 +41,7 @@ class LineSweeper {
   bool prefers_results();
 
   // In place of `run`, in a loop over bands (bands.h). No tile may cut a scan's lines.
-  void open_for_bands(const std::function<void(const Binding&)>& work);
+  void open_for_bands(bool is_with_results, const std::function<void(const Binding&)>& work);
   /// Narrower bands of that dimension would be slow.
   std::int64_t least_band(int dimension) const;
   /// `results` is where a reduction that runs with its results puts them.

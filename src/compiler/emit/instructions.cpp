@@ -23,6 +23,7 @@ class Speller {
     std::string lines;
     for (auto next = code.begin(); next != code.end();) {
       const std::string mask = mask_of(*next);
+      is_masked_ = !mask.empty();
       std::string branch;
       for (; next != code.end() && mask_of(*next) == mask; ++next) {
         if (const auto own = in_place.find(next - code.begin()); own != in_place.end()) {
@@ -142,10 +143,27 @@ class Speller {
     text_.lanes[accumulate.lanes] = lanes.type();
     // A lane that is stored only under the mask cannot stay in a register.
     const std::string held = "held_" + state;
+    const auto count = use.lanes > 2 * kernel::kLanes ? lanes.count() : std::nullopt;
+    const std::string lane =
+        count ? "const int64_t own = l;\nconst int64_t l = own + (is_whole ? 0 : 2 * tk::kLanes);\n"
+              : "";
     before_branch_ +=
-        fmt::format("auto {} = [&] {{\n{}return state;\n}}();\n", held, lanes.get(state));
-    after_branch_ += fmt::format("{{\nconst auto& state = {};\n{}}}\n", held, lanes.put(state));
-    if (use.lanes > kernel::kLanes) after_branch_ += lanes.take_turns(state);
+        fmt::format("auto {} = [&] {{\n{}{}return state;\n}}();\n", held, lane, lanes.get(state));
+    after_branch_ +=
+        fmt::format("{{\n{}const auto& state = {};\n{}}}\n", lane, held, lanes.put(state));
+    if (use.lanes > kernel::kLanes)
+      after_branch_ += fmt::format("if constexpr ({}) {{\n{}}}\n", count ? "is_whole" : "true",
+                                   lanes.take_turns(state));
+    if (count && !is_masked_) {
+      before_branch_ +=
+          fmt::format("if constexpr (is_whole) {}{} = {}_count;\n", held, count->in_state, state);
+      text_.counts[accumulate.lanes] = {
+          fmt::format("auto {0}_count = {0}{1}.at[0], {0}_next = {0}{1}.at[tk::kLanes];\n", state,
+                      count->in_lanes),
+          fmt::format("{{\nconst auto more = tk::add({0}_count, {1});\n{0}_count = "
+                      "{0}_next;\n{0}_next = more;\n}}\n",
+                      state, count->step)};
+    }
     inputs.insert(inputs.begin(), held);
     return call_step(writer_, accumulate.reduction, "accumulate",
                      fmt::format("{}", fmt::join(inputs, ", "))) +
@@ -156,6 +174,7 @@ class Speller {
   const Operands& operands_;
   NestText& text_;
   std::string before_branch_, after_branch_;
+  bool is_masked_ = false;  // The instruction in hand.
 };
 
 /// The instructions that lead to one local.

@@ -16,8 +16,11 @@ struct NestText {
   std::set<std::uint32_t> columns;       // The row starts at cN.
   std::map<std::uint32_t, Type> lanes;   // Named lanesN.
   std::map<std::uint32_t, Type> doubts;  // By column. They are kept in lanes too, named doubtN.
-  std::vector<Sifter> sifters;           // Their states are among the lanes.
-  std::vector<std::string> inputs;       // Of an ir::Lines, whose loops take them into a state.
+  /// For lanes that share their counts: what follows their declaration, and each whole vector. The
+  /// instructions then ask the constant `is_whole`.
+  std::map<std::uint32_t, std::pair<std::string, std::string>> counts;
+  std::vector<Sifter> sifters;             // Their states are among the lanes.
+  std::vector<std::string> inputs;         // Of an ir::Lines, whose loops take them into a state.
   std::optional<loops::CallInLanes> call;  // `per_index` computes only its operands.
   std::string interior, interior_limits;   // As in loops::Interior, if there is one.
   /// Where this is in scope, the remembered values of `piece_size` positions from `piece` on

@@ -187,6 +187,18 @@ class LineWriter {
         writer_.copy(state, "state", writer_.type_of(steps_.state)));
   }
 
+  /// Declares the count that all the lanes have, gives it to one's `state`, and advances it.
+  struct SharedCount {
+    std::string first, own, next;
+  };
+  static SharedCount shared_count(const Lanes& lanes) {
+    const auto count = lanes.count();
+    if (!count) return {};
+    return {fmt::format("auto taken = lanes{}.at[0];\n", count->in_lanes),
+            fmt::format("state{} = taken;\n", count->in_state),
+            fmt::format("taken = tk::add(taken, {});\n", count->step)};
+  }
+
   std::string across() const {
     const bool are_adjacent =
         lines_.kept.back() == last_ && (!use_.is_scan() || lines_.reduced.size() == 1);
@@ -210,21 +222,15 @@ class LineWriter {
   /// `step` leads from one line's state to the next.
   std::string across_in_lanes(int width, const std::string& step) const {
     const Lanes lanes(writer_, lines_.reduction, width);
-    // A count that all lanes share is a scalar, so a running mean divides once for the whole strip.
-    std::string first_count, own_count, next_count;
-    if (const tree::Assign* counting = use_.is_scan() ? nullptr : counting_statement(steps_)) {
-      first_count = fmt::format("auto taken = first[start * {}].f{};\n", step, counting->target.id);
-      own_count = fmt::format("state.f{} = taken;\n", counting->target.id);
-      next_count = fmt::format("taken = tk::add(taken, {});\n",
-                               writer_.expression(counting->value.operands[1]));
-    }
+    const SharedCount shared = use_.is_scan() ? SharedCount() : shared_count(lanes);
     const auto strip = [&](const std::string& count) {
       const std::string each = each_lane(count, width / 4);
       return with_lanes(
           lanes, each, fmt::format("first[(start + l) * {}]", step),
-          first_count +
+          shared.first +
               each_row((target_ ? prefetches(std::to_string(width)) : prefetch_next_rows(width)) +
-                       along_strip(count, width / 4, take_in_lane(lanes, own_count)) + next_count));
+                       along_strip(count, width / 4, take_in_lane(lanes, shared.own)) +
+                       shared.next));
     };
     return skip_idle_lines(width) +
            fmt::format(
@@ -501,12 +507,18 @@ class LineWriter {
     const int width = lanes_for_line(writer_.program.source, steps_);
     const Lanes lanes(writer_, lines_.reduction, width);
     const auto strips = [&](int from, int count) {
+      // Once only the first vector has taken some, the counts differ.
+      const SharedCount shared =
+          from == 0 && lines_.reduced.size() == 1 ? shared_count(lanes) : SharedCount();
       return fmt::format(
-          "for (int64_t start = tk::max(length & -{0}, wanted.begin & -{1}), end = tk::min(length "
+          "{{\n{4}for (int64_t start = tk::max(length & -{0}, wanted.begin & -{1}), end = "
+          "tk::min(length "
           "& -{1}, wanted.end); "
-          "start < end; start += {1}) {{\nif (!is_cached) {{\n{2}}}\n{3}}}\n",
+          "start < end; start += {1}) {{\nif (!is_cached) {{\n{2}}}\n{3}{5}}}\n}}\n",
           from, count, prefetches(std::to_string(count)),
-          along_strip(std::to_string(count), std::max(4, count / 4), take_in_lane(lanes)));
+          along_strip(std::to_string(count), std::max(4, count / 4),
+                      take_in_lane(lanes, shared.own)),
+          shared.first, shared.next);
     };
     const std::string row = fmt::format(
         "const auto wanted = {};\n{}{}for (int64_t start = length & -tk::kLanes; start < length; "

@@ -162,6 +162,7 @@ class NestWriter {
           fmt::format("auto lanes{0} = tk::at<{1}>(block->lanes[{0}]);\n", i, writer_.type(type));
     for (const auto& [i, type] : nest_.doubts)
       code += fmt::format("tk::Doubt<{}> doubt{};\n", writer_.type(type), i);
+    for (const auto& [i, count] : nest_.counts) code += count.first;
     return code;
   }
 
@@ -292,7 +293,7 @@ class NestWriter {
     const auto each_lane = [](const std::string& work) {
       return fmt::format(
           "{}#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < tk::kLanes; ++l) {{\n"
-          "const int64_t x = start + l, lane = l;\n{}}}\n",
+          "const int64_t x = start + l, lane = l;\nconstexpr bool is_whole = true;\n{}}}\n",
           KernelSource::kLoopMark, work);
     };
     const std::string vector =
@@ -300,7 +301,8 @@ class NestWriter {
             ? each_lane(body)
             : fmt::format("if (inner.covers(start, tk::kLanes)) {{\n{}}}\nelse {{\n{}}}\n",
                           each_lane(interior), each_lane(body));
-    const std::string step = prefetches("tk::kLanes") + before + vector + sift("tk::kLanes");
+    std::string step = prefetches("tk::kLanes") + before + vector + sift("tk::kLanes");
+    for (const auto& [i, count] : nest_.counts) step += count.second;
     std::string vectors =
         fmt::format("for (; start + tk::kLanes <= {}; start += tk::kLanes) {{\n{}}}\n",
                     has_takers_ ? "stop" : "length", step);
@@ -313,7 +315,7 @@ class NestWriter {
           vectors, has_failed);
     return fmt::format(
         "{}{}#pragma GCC unroll 1\nfor (int64_t l = 0, x = start; x < length; ++l, ++x) "
-        "{{\n{}}}\n{}",
+        "{{\nconstexpr bool is_whole = false;\n{}}}\n{}",
         vectors, before, body, sift("length - start"));
   }
 

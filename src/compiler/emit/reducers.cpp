@@ -324,10 +324,10 @@ class ReducerWriter {
     if (state.fields.size() < 3 || !std::ranges::all_of(state.fields, &Type::is_scalar) || !flat_ ||
         sifting_test(reduction_))
       return step("accumulate_alone", place + inputs("i"));
-    std::string code =
-        fmt::format("State state = {};\n", place) + step("accumulate_alone", "state" + inputs("i"));
+    std::string code = fmt::format("State& place = {};\nState state = place;\n", place) +
+                       step("accumulate_alone", "state" + inputs("i"));
     for (const auto& [path, type] : scalars_of(state))
-      code += fmt::format("(volatile {0}&){1}{2} = state{2};\n", writer_.type(type), place, path);
+      code += fmt::format("(volatile {0}&)place{1} = state{1};\n", writer_.type(type), path);
     return code;
   }
 
@@ -503,6 +503,16 @@ std::string Lanes::close_by_halves() const {
         std::max(1, half / 4));
   return code + fmt::format("{{\nconst int l = 0;\n{}{};\n}}\n", get("lanes"),
                             call_step(writer_, id_, "combine", "total, state"));
+}
+
+std::optional<Lanes::Count> Lanes::count() const {
+  const tree::Assign* const counting = counting_statement(declaration_of(writer_.program, id_));
+  if (counting == nullptr) return std::nullopt;
+  const std::string field = fmt::format(".f{}", counting->target.id);
+  const auto path = std::ranges::find(paths_, "state" + field);
+  if (path == paths_.end()) return std::nullopt;
+  return Count{field, fmt::format(".f{}", path - paths_.begin()),
+               writer_.expression(counting->value.operands[1])};
 }
 
 std::string Lanes::take_turns(const std::string& lanes) const {

@@ -36,6 +36,13 @@ class Lanes {
   std::string close(int first_lane) const;
   /// Combines them all into `total` in any order: half with half, in vectors.
   std::string close_by_halves() const;
+  /// If `accumulate` has an ir::counting_statement, and some lanes have taken equally many
+  /// elements, their count can be a scalar. A running mean then divides once for them all.
+  struct Count {
+    std::string in_state, in_lanes;  // Each selects a field.
+    std::string step;
+  };
+  std::optional<Count> count() const;
   /// Exchanges lane `l` of the first vector with that of the second.
   std::string take_turns(const std::string& lanes) const;
 

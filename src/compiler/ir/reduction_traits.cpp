@@ -239,9 +239,10 @@ int lanes_for_line(const tree::Program& source, const tree::Reduction& reduction
 
 int lanes_for_whole(const tree::Program& source, const tree::Reduction& reduction) {
   constexpr int kLongStep = 40;
-  return count_nodes(source, reduction.accumulate) < kLongStep
-             ? kernel::kLanes
-             : std::min(2 * kernel::kLanes, lanes_for_line(source, reduction));
+  if (count_nodes(source, reduction.accumulate) < kLongStep ||
+      lanes_for_line(source, reduction) == kernel::kLanes)
+    return kernel::kLanes;
+  return (counting_statement(reduction) ? 3 : 2) * kernel::kLanes;
 }
 
 int shortest_line_for_lanes(const tree::Program& source, const tree::Reduction& reduction) {

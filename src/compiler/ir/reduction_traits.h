@@ -43,7 +43,8 @@ bool only_counts(const tree::Program& source, const tree::Reduction& reduction);
 /// its lane, so one vector of them would leave the processor idle.
 int lanes_for_line(const tree::Program& source, const tree::Reduction& reduction);
 /// The same for a whole reduction without a mask. It shares its registers with the rest of its
-/// loop, so it has a second vector only if its step is long.
+/// loop, so it has a second vector only if its step is long. If that step counts, a third vector
+/// takes the ends of rows, so that the lanes of each of the others have one count.
 int lanes_for_whole(const tree::Program& source, const tree::Reduction& reduction);
 
 /// From this many elements, a line repays dealing it out to lanes and combining those.
