@@ -1,1 +1,2 @@
 tessel_component(sparse tessel_dense tessel_collectives tessel_files tessel_reductions)
+target_compile_options(tessel_sparse PRIVATE -fopenmp-simd)

@@ -10,6 +10,7 @@
 #include "comm/collectives/setup.h"
 #include "data/sparse/locator.h"
 #include "data/sparse/placing/clusters.h"
+#include "data/sparse/placing/refining.h"
 #include "data/sparse/placing/sample.h"
 #include "data/sparse/placing/shared_slots.h"
 #include "data/sparse/placing/slot_sample.h"
@@ -294,6 +295,7 @@ NonzeroPlacement place(Team& team, const Sorted& matrix, dense::Registry& regist
                   registry.find(matrix.shape.column_region())};
   Choice choice =
       cheapest(team, matrix, forced ? std::vector{*forced} : candidates(team, matrix, layouts));
+  if (choice.policy == Policy::clustered) refine_clusters(team, matrix, choice.clusters);
   layouts = layouts_for(team, matrix, choice, layouts);
   for (SharedLayout& layout : layouts) layout = registry.offer(*layout, matrix.count);
 
