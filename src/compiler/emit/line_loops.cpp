@@ -178,23 +178,26 @@ class LineWriter {
     return lanes.get("lanes") + before + take("state") + lanes.put("lanes");
   }
 
-  /// Runs `work` with the states of some lines in lanes. `state` is that of lane `l`.
+  /// Runs `work` with the states of some lines in lanes. `state` is that of lane `l`. The lanes
+  /// before `first_kept` are thrown away.
   std::string with_lanes(const Lanes& lanes, const std::string& each, const std::string& state,
-                         const std::string& work) const {
+                         const std::string& work, const std::string& first_kept = "0") const {
     return fmt::format(
-        "{{\n{0} lanes;\n{1}{{\nconst State& state = {2};\n{3}}}\n{4}{1}{{\n{5}{6}}}\n}}\n",
+        "{{\n{0} lanes;\n{1}{{\nconst State& state = {2};\n{3}}}\n{4}{7}{{\n{5}{6}}}\n}}\n",
         writer_.type(lanes.type()), each, state, lanes.put("lanes"), work, lanes.get("lanes"),
-        writer_.copy(state, "state", writer_.type_of(steps_.state)));
+        writer_.copy(state, "state", writer_.type_of(steps_.state)),
+        first_kept == "0" ? each
+                          : fmt::format("for (int64_t l = {}; l < tk::kLanes; ++l)\n", first_kept));
   }
 
   /// Declares the count that all the lanes have, gives it to one's `state`, and advances it.
   struct SharedCount {
     std::string first, own, next;
   };
-  static SharedCount shared_count(const Lanes& lanes) {
+  static SharedCount shared_count(const Lanes& lanes, int lane = 0) {
     const auto count = lanes.count();
     if (!count) return {};
-    return {fmt::format("auto taken = lanes{}.at[0];\n", count->in_lanes),
+    return {fmt::format("auto taken = lanes{}.at[{}];\n", count->in_lanes, lane),
             fmt::format("state{} = taken;\n", count->in_state),
             fmt::format("taken = tk::add(taken, {});\n", count->step)};
   }
@@ -221,21 +224,36 @@ class LineWriter {
 
   /// `step` leads from one line's state to the next.
   std::string across_in_lanes(int width, const std::string& step) const {
-    const Lanes lanes(writer_, lines_.reduction, width);
-    const SharedCount shared = use_.is_scan() ? SharedCount() : shared_count(lanes);
-    const auto strip = [&](const std::string& count) {
-      const std::string each = each_lane(count, width / 4);
+    const auto strip = [&](int lane_count, const std::string& count,
+                           const std::string& first_kept) {
+      const Lanes lanes(writer_, lines_.reduction, lane_count);
+      const SharedCount shared =
+          use_.is_scan() ? SharedCount()
+                         : shared_count(lanes, first_kept == "0" ? 0 : kernel::kLanes - 1);
+      const int vectors = std::max(1, lane_count / 4);
       return with_lanes(
-          lanes, each, fmt::format("first[(start + l) * {}]", step),
+          lanes, each_lane(count, vectors), fmt::format("first[(start + l) * {}]", step),
           shared.first +
-              each_row((target_ ? prefetches(std::to_string(width)) : prefetch_next_rows(width)) +
-                       along_strip(count, width / 4, take_in_lane(lanes, shared.own)) +
-                       shared.next));
+              each_row((target_ ? prefetches(std::to_string(lane_count))
+                                : prefetch_next_rows(lane_count)) +
+                       along_strip(count, vectors, take_in_lane(lanes, shared.own)) + shared.next),
+          first_kept);
     };
-    return skip_idle_lines(width) +
-           fmt::format(
-               "for (; start + {0} <= length; start += {0})\n{1}if (start < length)\n{2}}}\n",
-               width, strip(std::to_string(width)), strip(fmt::format("length % {}", width)));
+    std::string code =
+        skip_idle_lines(width) + fmt::format("for (; start + {0} <= length; start += {0})\n{1}",
+                                             width, strip(width, std::to_string(width), "0"));
+    // A strip of unknown width keeps its states in memory. So the rest goes a vector at a time, and
+    // the last overlaps the one before, whose lines it takes in vain.
+    if (target_ || writer_.effects.of(use_.declaration).needs_guard())
+      return code + "if (start < length)\n" + strip(width, fmt::format("length % {}", width), "0") +
+             "}\n";
+    return code + fmt::format(
+                      "if (length >= tk::kLanes)\nfor (int64_t next = start; next < length; next "
+                      "+= tk::kLanes) {{\n"
+                      "const int64_t start = tk::min(next, length - tk::kLanes);\n{}}}\n"
+                      "else if (start < length)\n{}}}\n",
+                      strip(kernel::kLanes, "tk::kLanes", "next - start"),
+                      strip(kernel::kLanes, "length % tk::kLanes", "0"));
   }
 
   /// `state` is that of lane `l`.

@@ -81,6 +81,19 @@ std::map<Axes, int> regions_of_lines(const Program& program) {
   return kept_ranks;
 }
 
+/// The regions that are scanned along their first dimensions, with the rank of the rest. Such a
+/// scan goes through them a layer at a time, and takes two passes if tiles lie one behind another.
+std::map<Axes, int> regions_scanned_in_layers(const Program& program) {
+  std::map<Axes, int> layer_ranks;
+  for_each_sweep(program, [&](const Sweep& sweep) {
+    const auto* lines = std::get_if<Lines>(&sweep.tasks[0].work);
+    if (lines && program.reductions[lines->reduction].is_scan() && !lines->kept.empty() &&
+        std::ranges::max(lines->reduced) < lines->kept.front())
+      layer_ranks.emplace(sweep.region.axes, lines->kept.size());
+  });
+  return layer_ranks;
+}
+
 /// Whether the element is like `fine[2 * i, 2 * j + 1]` in a sweep over (i, j).
 bool is_on_finer_level(const Program& program, const Expr& element, int rank) {
   if (std::ssize(element.operands) != rank) return false;
@@ -409,6 +422,10 @@ class Settler {
       if (!whole_dimensions_.contains(axes) && !in_order_.contains(axes) &&
           !layer_ranks_.contains(axes))
         free_ranks_.emplace(axes, kept);
+    for (const auto& [axes, rank] : regions_scanned_in_layers(program))
+      if (!whole_dimensions_.contains(axes) && !in_order_.contains(axes) &&
+          !free_ranks_.contains(axes))
+        layer_ranks_.emplace(axes, rank);
   }
 
   Done settle(Block& block, Done done) {
