@@ -121,7 +121,7 @@ class Loader {
     }
     // Only now can `n // k` be seen to look like a division by an imported `k`.
     if (const auto values = imported_values(module);
-        !values.empty() && context_.diagnostics.empty())
+        !module.is_library && !values.empty() && context_.diagnostics.empty())
       module.syntax = syntax::parse(context_.program.sources, file, context_.diagnostics, values);
     if (needs_preludes) add_preludes(module);
     put_users_files_first(module.imports);

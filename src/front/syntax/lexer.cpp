@@ -88,6 +88,8 @@ class Lexer {
     return tokens;
   }
 
+  bool has_doubts = false;  // Some comment might be a divisor, if its words were names.
+
  private:
   char peek(std::size_t ahead = 0) const {
     return at_ + ahead < text_.size() ? text_[at_ + ahead] : '\0';
@@ -98,8 +100,6 @@ class Lexer {
   }
 
   void note(const Token& token) {
-    if (token.kind == Kind::name)
-      for (Words* names : {&so_far_, &at_top_level_}) names->insert(token.text);
     const bool is_in_margin = token.span.begin == 0 || text_[token.span.begin - 1] == '\n';
     if (braces_ == 0 && is_in_margin && token.text != "{") is_in_function_ = false;
     is_in_function_ |= token.text == "fn" || token.text == "reduction";
@@ -107,7 +107,7 @@ class Lexer {
   }
 
   /// The `//` of `n // 2`, if one comes next. As a comment it would silently leave `n` whole.
-  std::optional<Token> division(std::span<const Token> before) const {
+  std::optional<Token> division(std::span<const Token> before) {
     const std::uint32_t begin = comments_ == Comments::none
                                     ? std::min(text_.find_first_not_of(" \t", at_), text_.size())
                                     : at_ + (peek() == ' ');
@@ -122,6 +122,10 @@ class Lexer {
     // After a constant, bare numbers may be another value for it, and new words its unit.
     const bool is_constant = ends_in_constant(before);
     if (is_constant && !std::ranges::count(comment, Kind::name, &Token::kind)) return {};
+    has_doubts = true;
+    for (; named_ < before.size(); ++named_)
+      if (before[named_].kind == Kind::name)
+        for (Words* names : {&so_far_, &at_top_level_}) names->insert(before[named_].text);
     const Words& names = is_constant ? so_far_ : is_in_function_ ? in_functions_ : at_top_level_;
     if (!reads_as_divisor(comment, names)) return {};
     return slashes;
@@ -145,7 +149,10 @@ class Lexer {
     if (is_digit(peek())) return number();
     if (is_letter(peek())) return word();
     if (peek() == '"') return string();
-    if (std::ranges::count(kPairs, text_.substr(at_, 2))) {
+    const auto is_next = [&](std::string_view pair) {
+      return pair[0] == peek() && pair[1] == peek(1);
+    };
+    if (std::ranges::any_of(kPairs, is_next)) {
       at_ += 2;
       return Kind::symbol;
     }
@@ -203,6 +210,7 @@ class Lexer {
   Comments comments_;
   // The names that a divisor might use. Only a function can use those that come later.
   Words so_far_, at_top_level_, in_functions_;
+  std::size_t named_ = 0;  // How many tokens have had their names put in the first two.
   bool is_in_function_ = false;
   int braces_ = 0;
 };
@@ -211,10 +219,13 @@ class Lexer {
 
 std::vector<Token> tokenize(std::string_view text, Span within, Comments comments,
                             const Words& imported) {
+  Lexer first(text, within, comments);
+  std::vector<Token> tokens = first.run();
+  if (!first.has_doubts) return tokens;
   Words outside = imported;
   outside.insert("pi");
   Words names = outside;
-  for (const Token& token : Lexer(text, within, comments).run())
+  for (const Token& token : tokens)
     if (token.kind == Kind::name) names.insert(token.text);
   return Lexer(text, within, comments, std::move(outside), std::move(names)).run();
 }
