@@ -313,16 +313,22 @@ class Explainer {
 
   void describe(const PrivateLoop& loop, Span span) {
     const bool is_alone = loop.is_serial();
-    say(span, is_alone ? "private loop: one process runs it from start to end"
+    const bool is_store = !tree::has_statement<tree::Loop>(loop.code);
+    say(span, loop.recurrence ? "recurrence: the tiles run it as a wavefront, unless its reads "
+                                "point both ways along a dimension"
+              : is_store      ? "one pass, in which each index stores to its own rows"
+              : is_alone      ? "private loop: one process runs it from start to end"
               : loop.strip == 1
                   ? "private loop: each index runs it from start to end"
                   : fmt::format("private loop: {} indices at a time run it from start to end",
                                 loop.strip));
     for (const PrivateLoop::Rows& rows : loop.operands)
       say(span,
-          rows.writes ? "store " + name(rows.array) +
-                            (loop.legs.empty() ? " in place, or move it there and back"
-                                               : " in place, as a wavefront if tiles cut its rows")
+          rows.writes
+              ? "store " + name(rows.array) +
+                    (loop.recurrence     ? " in place"
+                     : loop.legs.empty() ? " in place, or move it there and back"
+                                         : " in place, as a wavefront if tiles cut its rows")
           : is_alone || rows.count_followed() > 0
               ? "read " + name(rows.array) + " in place, or fetch it"
               : "read " + name(rows.array) + ", of which each process gets a copy",

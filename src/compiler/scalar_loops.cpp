@@ -7,6 +7,7 @@
 #include "compiler/compiler.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
+#include "front/tree/walk.h"
 
 namespace tessel::compiler {
 namespace {
@@ -70,7 +71,9 @@ void find(const Compiled& compiled, ScalarLoops which, Findings& findings) {
       if (const auto why = why_stepwise(program, task))
         add(*stepwise.insert(task.span).first, *why);
     if (const auto* loop = statement.as<ir::PrivateLoop>(); loop && loop->strip == 1)
-      add(statement.span, "each trip of this private loop may need the one before");
+      add(statement.span, tree::has_statement<tree::Loop>(loop->code)
+                              ? "each trip of this private loop may need the one before"
+                              : "a store at a computed subscript");
   });
   const bool asks = which == ScalarLoops::all;
   const auto vectorised = asks ? vectorised_loops(compiled.source) : std::set<std::string>();

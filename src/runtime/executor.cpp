@@ -390,10 +390,16 @@ void Executor::execute(const plan::Traversal& traversal) {
 
 void Executor::execute(const plan::PrivateLoop& loop) {
   Kept& kept = kept_[current_];
-  if (!kept.private_loop) kept.private_loop = std::make_unique<PrivateLoopStep>(worker_, loop);
-  worker_.frame.set(loop.done, kept.private_loop->run());
-  // Its copies can be as large as its arrays, so they are kept only once the step runs again.
-  if (!std::exchange(kept.has_run, true)) kept.private_loop.reset();
+  const auto run = [&]<class Step>(std::unique_ptr<Step>& step) {
+    if (!step) step = std::make_unique<Step>(worker_, loop);
+    worker_.frame.set(loop.done, step->run());
+    // Its copies can be as large as its arrays, so they are kept only once the step runs again.
+    if (!std::exchange(kept.has_run, true)) step.reset();
+  };
+  if (loop.recurrence)
+    run(kept.recurrence);
+  else
+    run(kept.private_loop);
 }
 
 void Executor::execute(const plan::StartHalo& start) {

@@ -14,6 +14,7 @@
 #include "runtime/meter.h"
 #include "runtime/private_loop.h"
 #include "runtime/query_steps.h"
+#include "runtime/recurrence.h"
 #include "runtime/sweeper.h"
 #include "runtime/traverser.h"
 #include "runtime/worker.h"
@@ -37,6 +38,7 @@ class Executor {
     std::unique_ptr<BandLoop> band_loop;
     std::unique_ptr<Traverser> traverser;
     std::unique_ptr<PrivateLoopStep> private_loop;
+    std::unique_ptr<RecurrenceStep> recurrence;
     KeptList list;
     std::unique_ptr<FourierStep> fourier;
     std::unique_ptr<dense::Gather> gather;

@@ -6,6 +6,7 @@
 #include "base/kernel/ranges.h"
 #include "base/thresholds.h"
 #include "comm/collectives/setup.h"
+#include "runtime/private_operands.h"
 #include "runtime/sparse_row.h"
 
 namespace tessel::runtime {
@@ -14,7 +15,18 @@ using dense::Box;
 using dense::Layout;
 
 PrivateLoopStep::PrivateLoopStep(Worker& worker, const plan::PrivateLoop& step)
-    : worker_(worker), step_(step), kernel_(worker.kernels.block_kernel(step.kernel)) {}
+    : worker_(worker),
+      step_(step),
+      kernel_(worker.kernels.block_kernel(step.kernel)),
+      meets_(meeting_dimensions()) {}
+
+std::vector<bool> PrivateLoopStep::meeting_dimensions() const {
+  std::vector<bool> meets(step_.rank);
+  for (const plan::Rows& rows : step_.operands)
+    for (int d = 0; d < step_.rank && rows.writes && rows.count_followed() > 0; ++d)
+      meets[d] = std::ranges::count(rows.dimensions, d, &plan::Rows::Dimension::follows) == 0;
+  return meets;
+}
 
 bool PrivateLoopStep::run() {
   std::optional<Shapes> shapes = find_shapes();
@@ -35,8 +47,8 @@ bool PrivateLoopStep::run() {
 
   for (std::size_t i = 0; i < moves_.size(); ++i) {
     if (!moves_[i]) continue;
-    if (!excerpts_[i]) excerpts_[i] = plan_excerpt(i);
-    excerpts_[i]->bring(worker_.instances.for_reading(step_.operands[i].array));
+    if (!copies_[i].excerpt) copies_[i].excerpt = plan_excerpt(i);
+    copies_[i].excerpt->bring(worker_.instances.for_reading(step_.operands[i].array));
   }
   for (const plan::Rows& rows : step_.operands)
     if (rows.writes && !is_built(rows)) worker_.instances.for_writing(rows.array);
@@ -55,20 +67,15 @@ bool PrivateLoopStep::is_built(const plan::Rows& rows) const {
 }
 
 std::optional<PrivateLoopStep::Shapes> PrivateLoopStep::find_shapes() {
-  constexpr std::int64_t kMostToExpand = 1 << 20;  // Of a sparse array's elements, for each tile.
   Shapes shapes{worker_.frame.region(step_.region, step_.rank)};
   if (shapes.region.box().empty()) return std::nullopt;
   for (const plan::Rows& rows : step_.operands) {
     Instance& array = worker_.instances[rows.array];
-    const auto is_written_alias = [&](const plan::Rows& other) {
-      return &other != &rows && other.writes && &worker_.instances[other.array] == &array;
-    };
     const std::optional<Box> window = window_of(rows, shapes.region);
-    if (!window || std::ranges::any_of(step_.operands, is_written_alias)) return std::nullopt;
-    const bool suits =
-        is_built(rows)
-            ? array.is_sparse() && array.sparse->nonzeros(worker_.team) == 0
-            : !array.is_sparse() || array.region.size() / worker_.team.tiles() <= kMostToExpand;
+    if (!window || is_alias_of_stored(worker_, step_, rows)) return std::nullopt;
+    const bool suits = is_built(rows)
+                           ? array.is_sparse() && array.sparse->nonzeros(worker_.team) == 0
+                           : can_be_dense(worker_, rows);
     if (!suits) return std::nullopt;
     shapes.layouts.push_back(is_built(rows) ? nullptr
                                             : worker_.instances.dense(array).shared_layout());
@@ -117,7 +124,7 @@ void PrivateLoopStep::choose_wavefront() {
     would_move |= moves_[i];
     window = count++ == 0 ? shapes_.windows[i] : hull(window, shapes_.windows[i]);
   }
-  if (!would_move || !shapes_.stays_inside || !Wavefront::suits(step_, shapes_.layouts)) return;
+  if (!would_move || !shapes_.stays_inside || !Legs::suit(step_, shapes_.layouts)) return;
   wavefront_.emplace(worker_, step_, shapes_.region, window);
   place();
 }
@@ -147,7 +154,9 @@ std::optional<Box> PrivateLoopStep::window_of(const plan::Rows& rows, const dens
     }
     const bool strays = first < all.first || last - all.first >= all.count;
     if (strays && dimension.is_own()) return std::nullopt;
-    if (!is_known || (strays && dense::echoes(array.format.border))) continue;
+    // One copy of whole rows serves a window that moves along them.
+    const bool is_kept_whole = rows.lasts && dimension.follows < 0 && rows.count_followed() > 0;
+    if (!is_known || is_kept_whole || (strays && dense::echoes(array.format.border))) continue;
     window.low[a] = std::int64_t(std::clamp<Wide>(first - all.first, 0, all.count));
     window.high[a] = std::int64_t(std::clamp<Wide>(last + 1 - all.first, 0, all.count));
   }
@@ -156,11 +165,14 @@ std::optional<Box> PrivateLoopStep::window_of(const plan::Rows& rows, const dens
 
 /// Where the largest array lies that has a whole row for each index, if there is one.
 Layout PrivateLoopStep::share_out_indices() const {
+  const bool indices_meet = std::ranges::count(meets_, true) > 0;
   std::optional<std::size_t> largest;
   for (std::size_t i = 0; i < step_.operands.size(); ++i) {
     const auto own =
         std::ranges::count_if(step_.operands[i].dimensions, &plan::Rows::Dimension::is_own);
-    if (shapes_.layouts[i] && (own == step_.rank || shapes_.region.size() == 1) &&
+    const bool has_rows =
+        indices_meet ? step_.operands[i].writes : own == step_.rank || shapes_.region.size() == 1;
+    if (shapes_.layouts[i] && has_rows &&
         (!largest || shapes_.windows[i].size() > shapes_.windows[*largest].size()))
       largest = i;
   }
@@ -174,7 +186,14 @@ Layout PrivateLoopStep::share_out_indices() const {
     }
     if (has_whole_rows) return cut_alike(layout, shapes_.region, followed);
   }
-  return Layout::in_order(shapes_.region, worker_.team.tiles());
+  dense::Region apart = shapes_.region;
+  std::vector<int> dimensions;
+  for (int d = 0; d < step_.rank; ++d) {
+    if (meets_[d]) apart.ranges[d].count = 1;
+    dimensions.push_back(meets_[d] ? -1 : d);
+  }
+  const Layout in_order = Layout::in_order(apart, worker_.team.tiles());
+  return indices_meet ? cut_alike(in_order, shapes_.region, dimensions) : in_order;
 }
 
 Box PrivateLoopStep::needed_by(TileId tile, std::size_t operand) const {
@@ -261,26 +280,28 @@ void PrivateLoopStep::place() {
   const double kSpareBytes = shapes_.region.size() == 1 ? 1 << 30 : 1 << 28;
   const std::size_t count = step_.operands.size();
   moves_.assign(count, false);
-  excerpts_.clear();
-  excerpts_.resize(count);
+  copies_.resize(count);
   moved_bytes_ = 0;
-  double held_bytes = 0;
+  double held_bytes = 0, kept_bytes = 0;
   for (std::size_t i = 0; i < count; ++i) {
     if (!shapes_.layouts[i]) continue;
     const Layout& layout = *shapes_.layouts[i];
     const auto element = double(size_of(worker_.plan.arrays[step_.operands[i].array].element));
     std::int64_t most = 0;
+    Copies::Key key{shapes_.layouts[i], shapes_.windows[i]};
     for (int t = 0; t < worker_.team.tiles(); ++t) {
-      const Box needed = needed_by(TileId(t), i);
+      const Box& needed = key.needed.emplace_back(needed_by(TileId(t), i));
       most = std::max(most, needed.size());
       if (!layout.box(TileId(t)).contains(needed)) moves_[i] = true;
     }
     if (layout.is_replicated()) moves_[i] = step_.operands[i].writes && most > 0;
     if (wavefront_ && step_.operands[i].writes) moves_[i] = false;
-    if (moves_[i]) moved_bytes_ += double(most) * element;
+    if (!moves_[i] || key != copies_[i].key) copies_[i] = {std::move(key)};
+    const bool is_kept = step_.operands[i].lasts && step_.operands[i].count_followed() > 0;
+    if (moves_[i]) (is_kept ? kept_bytes : moved_bytes_) += double(most) * element;
     held_bytes += double(layout.fullest()) * element;
   }
-  copies_fit_ = moved_bytes_ <= 2 * held_bytes + kSpareBytes;
+  copies_fit_ = copies_fit(moved_bytes_ + kept_bytes, held_bytes, kSpareBytes);
 }
 
 /// The other way is to take each trip as steps of its own.
@@ -289,6 +310,12 @@ bool PrivateLoopStep::repays_moving() const {
   const double kBytesPerTrip = threshold<double>(4096, 64), kBytesPerElement = 32;
   // Indices that make their own trips need a round for each, and masks; and the trips are a guess.
   const double kDivergence = threshold<double>(64, 2);
+  if (std::ranges::count(meets_, true) > 0) {
+    // A sum by key shares out even a few rows, and sends only what it has added up.
+    const double even_share = double(shapes_.region.size()) / worker_.team.tiles();
+    return double(indices_->fullest()) <= 2 * even_share + kBytesPerTrip &&
+           moved_bytes_ <= even_share + kBytesPerTrip;
+  }
   const double elements = double(indices_->fullest()) * double(step_.operands.size());
   const bool diverges =
       worker_.frame.get<double>(step_.outer_trips) == double(plan::PrivateLoop::kEachItsOwn);
@@ -300,7 +327,7 @@ bool PrivateLoopStep::repays_moving() const {
 /// its outermost trips as steps, unless those are so short that the steps would slow it greatly.
 bool PrivateLoopStep::is_too_long() const {
   const double kMostVisits = threshold(0x1p32, 300.0), kShortTrip = threshold(0x1p10, 4.0),
-               kLongTrip = threshold(0x1p16, 16.0);
+               kLongTrip = threshold(0x1p16, 16.0), kLongRecurrence = threshold(0x1p13, 4.0);
   constexpr double kMostPasses = 4;
   const auto indices = double(indices_->fullest());
   const double visits = worker_.frame.get<double>(step_.trips) * indices;
@@ -310,7 +337,11 @@ bool PrivateLoopStep::is_too_long() const {
       elements = std::max(
           elements, double(shapes_.windows[i].size()) * indices / double(shapes_.region.size()));
   const auto outer_trips = worker_.frame.get<double>(step_.outer_trips);
-  if (outer_trips == plan::PrivateLoop::kOpenEnded)
+  const bool is_open = outer_trips == plan::PrivateLoop::kOpenEnded;
+  if (step_.holds_recurrence &&
+      visits > kLongRecurrence * (is_open ? plan::PrivateLoop::kGuessedTrips : outer_trips))
+    return true;
+  if (is_open)
     return visits / plan::PrivateLoop::kGuessedTrips > std::max(kLongTrip, elements / kMostPasses);
   return visits > std::max({kMostVisits, kMostPasses * elements, kShortTrip * outer_trips});
 }
@@ -338,9 +369,8 @@ std::unique_ptr<dense::Excerpt> PrivateLoopStep::plan_excerpt(std::size_t operan
 }
 
 const dense::Patch& PrivateLoopStep::patch_of(TileId tile, std::size_t operand) const {
-  if (moves_[operand]) return excerpts_[operand]->patch(tile);
-  const dense::Array& array = worker_.instances.for_reading(step_.operands[operand].array);
-  return array.tile(array.layout().is_replicated() ? array.owned().begin : tile).patch;
+  return moves_[operand] ? copies_[operand].excerpt->patch(tile)
+                         : patch_at_home(worker_, step_.operands[operand], tile);
 }
 
 void PrivateLoopStep::run_tiles() {
@@ -354,23 +384,21 @@ void PrivateLoopStep::run_tiles() {
   });
 }
 
-void PrivateLoopStep::run_tile(TileId tile, const Box& box,
-                               const std::vector<dense::Patch>& stored) {
+void PrivateLoopStep::run_tile(TileId tile, const Box& box, std::span<const dense::Patch> stored) {
   constexpr std::int64_t kPartsPerThread = 4;  // Indices may differ in their work.
   if (box.empty()) return;
   std::vector<kernel::View> views(step_.operands.size());
-  for (std::size_t i = 0; i < views.size(); ++i) {
+  for (std::size_t i = 0, next = 0; i < views.size(); ++i) {
     if (is_built(step_.operands[i])) {
       const Box all = worker_.instances[step_.operands[i].array].region.box();
       std::ranges::copy(dense::Patch::packed(nullptr, all, 1).step, views[i].array_step);
       continue;
     }
-    const dense::Patch& patch =
-        wavefront_ && step_.operands[i].writes ? stored[i] : patch_of(tile, i);
-    views[i].origin = patch.at({});
-    std::ranges::copy(patch.step, views[i].array_step);
+    views[i] = view_of(wavefront_ && step_.operands[i].writes ? stored[next++] : patch_of(tile, i));
   }
-  const int d = dense::first_long_dimension(box), threads = worker_.threads.count();
+  int d = 0;
+  while (d + 1 < box.rank && (box.extent(d) == 1 || meets_[d])) ++d;
+  const int threads = meets_[d] ? 1 : worker_.threads.count();
   const std::int64_t parts = threads == 1 ? 1 : std::min(box.extent(d), kPartsPerThread * threads);
   std::vector<Entries>& entries = built_[tile];
   entries.resize(parts);
@@ -407,12 +435,8 @@ void PrivateLoopStep::run_part(Workspace& workspace, const Box& box,
     run_on(one);
     for (auto& [i, row] : rows) row.move_to(entries[i]);
   }
-  if (workspace.trap.check == 0) return;
-  const std::int64_t trip = std::exchange(workspace.trap.position[step_.rank], 0);
-  workspace.first_trap.keep_first({.moment = worker_.progress.moment,
-                                   .stage = trip,
-                                   .details = std::exchange(workspace.trap, {}),
-                                   .region = shapes_.region});
+  if (workspace.trap.check != 0)
+    workspace.first_trap.keep_first(take_trap(worker_, step_, workspace));
 }
 
 /// No two of the stores meet, so their turns need only differ.
@@ -445,16 +469,8 @@ void PrivateLoopStep::finish_building(std::size_t operand) {
 void PrivateLoopStep::finish_writing(std::size_t operand) {
   if (is_built(step_.operands[operand])) return finish_building(operand);
   dense::Array& array = worker_.instances.for_writing(step_.operands[operand].array);
-  const Box& window = shapes_.windows[operand];
-  if (window == array.region().box()) {
-    array.mark_written();
-  } else {
-    array.mark_partly_written();
-    for (const dense::Tile& tile : array.tiles())
-      if (const Box box = intersection(tile.box, window); !box.empty())
-        array.mark_box_written(tile.number, box);
-  }
-  if (moves_[operand]) excerpts_[operand]->take_back(array);
+  mark_stored(array, shapes_.windows[operand]);
+  if (moves_[operand]) copies_[operand].excerpt->take_back(array);
 }
 
 void PrivateLoopStep::share_results(TileId tile) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "data/dense/excerpt.h"
-#include "runtime/wavefront.h"
+#include "runtime/legs.h"
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
@@ -32,6 +32,18 @@ class PrivateLoopStep {
     bool operator==(const Shapes&) const = default;
   };
 
+  /// Of an operand that moves.
+  struct Copies {
+    struct Key {
+      dense::SharedLayout layout;
+      dense::Box window;
+      std::vector<dense::Box> needed;  // By tile.
+      bool operator==(const Key&) const = default;
+    };
+    Key key;
+    std::unique_ptr<dense::Excerpt> excerpt;
+  };
+
   /// By operand and dimension that is `picked_by` another: the positions that each tile needs.
   struct Interval {
     std::int64_t low = INT64_MAX, high = 0;
@@ -44,6 +56,7 @@ class PrivateLoopStep {
   std::optional<dense::Box> window_of(const plan::Rows& rows, const dense::Region& region);
   dense::Layout share_out_indices() const;
   bool stays_inside() const;
+  std::vector<bool> meeting_dimensions() const;
   void choose_wavefront();
   dense::Box needed_by(TileId tile, std::size_t operand) const;
   Picks find_picks();
@@ -54,7 +67,7 @@ class PrivateLoopStep {
   std::unique_ptr<dense::Excerpt> plan_excerpt(std::size_t operand);
   const dense::Patch& patch_of(TileId tile, std::size_t operand) const;
   void run_tiles();
-  void run_tile(TileId tile, const dense::Box& box, const std::vector<dense::Patch>& stored = {});
+  void run_tile(TileId tile, const dense::Box& box, std::span<const dense::Patch> stored = {});
   void run_part(Workspace& workspace, const dense::Box& box, std::vector<kernel::View> views,
                 Entries& entries) const;
   void finish_building(std::size_t operand);
@@ -65,14 +78,16 @@ class PrivateLoopStep {
   const plan::PrivateLoop& step_;
   kernel::BlockKernel kernel_;
 
+  const std::vector<bool> meets_;  // By dimension: whether indices along it may store to one row.
+
   Shapes shapes_;
   std::optional<dense::Layout> indices_;  // Which tile runs which.
-  std::optional<Wavefront> wavefront_;    // It then decides that.
+  std::optional<Legs> wavefront_;         // It then decides that.
   Picks picks_;
   std::vector<bool> moves_;  // By operand.
-  double moved_bytes_ = 0;   // To the tile that gets most.
+  double moved_bytes_ = 0;   // On each run, to the tile that gets most.
   bool copies_fit_ = true;
-  std::vector<std::unique_ptr<dense::Excerpt>> excerpts_;  // Of the operands that move.
+  std::vector<Copies> copies_;  // By operand.
   std::map<TileId, std::vector<Entries>>
       built_;  // By the current run, in the order of its indices.
 };

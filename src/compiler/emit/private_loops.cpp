@@ -27,11 +27,12 @@ class PrivateLoopWriter {
                            .can_fail = effects.can_fail};
     std::string before = "tk::Checked k{context};\n", after;
     counts_trips_ = effects.can_fail && !loop_.diverges && !loop_.is_serial();
-    if (counts_trips_) {
+    keeps_earliest_ = counts_trips_ || (effects.can_fail && loop_.recurrence);
+    if (keeps_earliest_) {
       before += fmt::format("tk::EarliestTrap earliest{{{}}};\n", step.rank);
       after += "*context->trap = earliest.kept;\n";
-      if (loop_.strip == 1) find_starts_of_trips();
     }
+    if (counts_trips_ && loop_.strip == 1) find_starts_of_trips();
     effects.forget(loop_.done);
     for (const VariableId result : effects.variables.written) {
       const Type& type = writer_.type_of(result);
@@ -50,13 +51,15 @@ class PrivateLoopWriter {
     }
     for (const auto& [first, end, downward] : loop_.legs)
       step.legs.push_back({writer_.slot(first), writer_.slot(end), downward});
+    if (const auto& nest = loop_.recurrence) step.recurrence = with_slots(*nest);
+    step.holds_recurrence = loop_.holds_recurrence;
     step.kernel = writer_.add_kernel(KernelKind::block, before + each_index() + after);
     return step;
   }
 
  private:
   plan::Rows with_slots(const PrivateLoop::Rows& rows) const {
-    plan::Rows out{rows.array, rows.writes};
+    plan::Rows out{.array = rows.array, .writes = rows.writes, .lasts = rows.lasts};
     for (const auto& [follows, least_shift, most_shift, bounds, picked_by, is_walked] :
          rows.dimensions) {
       out.dimensions.push_back({follows, least_shift, most_shift, {}, picked_by, is_walked});
@@ -64,6 +67,32 @@ class PrivateLoopWriter {
         out.dimensions.back().bounds.emplace_back(writer_.slot(first), writer_.slot(last));
     }
     return out;
+  }
+
+  plan::RecurrenceOf<plan::Slot> with_slots(const plan::RecurrenceOf<VariableId>& nest) const {
+    plan::RecurrenceOf<plan::Slot> out{.ends_in_parallel = nest.ends_in_parallel,
+                                       .forms = writer_.slot(nest.forms),
+                                       .piece = writer_.slot(nest.piece)};
+    for (const auto& [firsts, ends, downward] : nest.loops)
+      out.loops.push_back({firsts, ends, downward});
+    for (const auto& [operand, writes, affine] : nest.accesses)
+      out.accesses.push_back({operand, writes, affine});
+    return out;
+  }
+
+  /// `code` gives up by returning, and a later turn may yet have an earlier trap.
+  static std::string with_trap_set_aside(const std::string& code) {
+    return fmt::format(
+        "[&]() __attribute__((always_inline)) {{\n{}}}();\nearliest.set_aside(*context->trap);\n",
+        code);
+  }
+
+  std::string element_of_recurrence(const tree::Loop& element) {
+    const std::string code = writer_.block(element.body, "");
+    if (!writer_.effects.of(element.body).can_fail) return "{\n" + code + "}\n";
+    return fmt::format("k.move_to(1, {});\n",
+                       writer_.expression(element.counter->range.operands[0])) +
+           with_trap_set_aside(code);
   }
 
   bool is_built(ArrayId id) const {
@@ -134,6 +163,7 @@ class PrivateLoopWriter {
     const auto* across = std::get_if<tree::Loop>(&stmt.node);
     if (!across || !across->counter || across->counter->variable != program_.indices[last_])
       return std::nullopt;
+    if (loop_.recurrence) return element_of_recurrence(*across);
     return count_trip() +
            fmt::format("{}#pragma GCC unroll 1\nfor (int64_t l = 0; l < width; ++l) {{\n{}{}}}\n",
                        loop_.has_evident_overlaps ? "#pragma GCC ivdep\n" : "",
@@ -159,10 +189,7 @@ class PrivateLoopWriter {
         [&](const tree::Stmt& stmt) { return own_statement(stmt); });
     if (counts_trips_)
       code = fmt::format("k.move_to({0}, p{0});\nk.move_to({1}, 0);\n", last_, last_ + 1) +
-             fmt::format(
-                 "[&]() __attribute__((always_inline)) "
-                 "{{\n{}}}();\nearliest.set_aside(*context->trap);\n",
-                 code);
+             with_trap_set_aside(code);
     for (int d = last_; d >= 0; --d) {
       const int width = d == last_ ? loop_.strip : 1;
       code = fmt::format(
@@ -176,7 +203,7 @@ class PrivateLoopWriter {
   const Program& program_;
   const PrivateLoop& loop_;
   const int last_;
-  bool counts_trips_ = false;  // For kernel::EarliestTrap.
+  bool keeps_earliest_ = false, counts_trips_ = false;  // For kernel::EarliestTrap.
   std::set<const tree::Stmt*> starts_of_trips_;
 };
 

@@ -39,6 +39,25 @@ Affine operator+(Affine left, const Affine& right) {
   return left;
 }
 
+Term choice_of(const Expr& condition, const Term& one, const Term& other) {
+  if (!one.rest && other.is(one.constant)) return one;
+  return {0, select(condition, one.expr(), other.expr())};
+}
+
+/// A choice that is the same at every index, as in `if reversed then n - 1 - i else i`.
+std::optional<Affine> affine_choice(const Expr& choice, std::span<const VariableId> indices) {
+  const Expr& condition = choice.operands[0];
+  if (uses(condition, indices) || names_array(condition)) return std::nullopt;
+  std::optional<Affine> one = affine_in(choice.operands[1], indices);
+  const std::optional<Affine> other = one ? affine_in(choice.operands[2], indices) : std::nullopt;
+  if (!other) return std::nullopt;
+  // The offset keeps the condition in any case, since that may fail.
+  one->offset = {0, select(condition, one->offset.expr(), other->offset.expr())};
+  for (std::size_t d = 0; d < indices.size(); ++d)
+    one->factors[d] = choice_of(condition, one->factors[d], other->factors[d]);
+  return one;
+}
+
 }  // namespace
 
 Expr Term::expr() const { return rest ? add(*rest, integer(constant)) : integer(constant); }
@@ -70,6 +89,7 @@ std::optional<Affine> affine_in(const Expr& subscript, std::span<const VariableI
     }
 
   const Op op = subscript.op;
+  if (op == Op::select && uses(subscript, indices)) return affine_choice(subscript, indices);
   if (op != Op::add && op != Op::subtract && op != Op::multiply && op != Op::negate) {
     if (uses(subscript, indices) || names_array(subscript)) return std::nullopt;
     result.offset.rest = subscript;

@@ -60,6 +60,7 @@ Effects effects_of(const Program& program, EffectAnalysis& analysis, const Priva
   read.insert(effects.variables.written.begin(), effects.variables.written.end());
   read.insert({loop.region.variable, loop.trips, loop.outer_trips});
   for (const auto& leg : loop.legs) read.insert({leg.first, leg.end});
+  if (loop.recurrence) read.insert({loop.recurrence->forms, loop.recurrence->piece});
   effects.variables.written.insert(loop.done);
   effects.trusts_sizes = true;
   for (const PrivateLoop::Rows& rows : loop.operands) {

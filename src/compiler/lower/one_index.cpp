@@ -3,6 +3,7 @@
 #include "base/overloaded.h"
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
+#include "compiler/lower/inlined_calls.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/values.h"
 
@@ -39,8 +40,13 @@ bool may_meet(const Expr& one, const Expr& other, const VariableId& index) {
 
 class Inverter {
  public:
-  Inverter(Builder& builder, const tree::Block& loops, bool is_serial)
-      : builder_(builder), changing_(variables_set_by(loops)), is_serial_(is_serial) {
+  enum class Goal { each_index, serial_code, nest };
+
+  Inverter(Builder& builder, const tree::Block& loops, Goal goal)
+      : builder_(builder),
+        changing_(variables_set_by(loops)),
+        goal_(goal),
+        is_serial_(goal != Goal::each_index) {
     for_each_statement(loops, [&](const tree::Stmt& stmt) {
       if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
         assigned_.push_back(root_of(assign->target));
@@ -52,11 +58,26 @@ class Inverter {
   std::optional<OneIndex> run(tree::Block loops) && {
     result_.outermost_diverges = std::ranges::any_of(loops, diverges);
     result_.code = invert(std::move(loops));
+    inline_calls(result_.code);
     if (!is_possible_ || (!is_serial_ && !result_.region)) return std::nullopt;
     return std::move(result_);
   }
 
  private:
+  void inline_calls(tree::Block& code) {
+    const auto count_loops = [&] {
+      int loops = 0;
+      for_each_statement(code, [&](const tree::Stmt& stmt) {
+        loops += int(std::holds_alternative<tree::Loop>(stmt.node));
+      });
+      return loops;
+    };
+    const int before = count_loops();
+    is_possible_ = is_possible_ && inline_calls_of_tables(builder_, code, result_.locals) &&
+                   !contains(code, is_table);
+    result_.has_inlined_loops |= count_loops() > before;
+  }
+
   tree::Block invert(tree::Block block) {
     tree::Block code;
     for (auto next = block.begin(); next != block.end() && is_possible_;) {
@@ -123,9 +144,15 @@ class Inverter {
 
   /// Subscripts and regions are easier to compare with short formulas in place of their names.
   void remember(VariableId variable, const Expr& value) {
-    constexpr std::size_t kMostNodes = 8;
+    const std::size_t most_nodes = goal_ == Goal::nest ? 64 : 8;
+    const auto is_integer = [](const Type& type) { return type == Type::integer(); };
+    const bool may_be_subscript =
+        is_integer(value.type) ||
+        (goal_ == Goal::nest &&
+         (value.type == Type::boolean() ||
+          (value.op == Op::make_tuple && std::ranges::all_of(value.type.fields, is_integer))));
     const bool suits = value.type.kind == Type::Kind::region ||
-                       (value.type == Type::integer() && node_count(value) <= kMostNodes);
+                       (may_be_subscript && node_count(value) <= most_nodes);
     if (suits && !names_array(value) && !uses(value, assigned_) &&
         !contains(value, [](const Expr& part) { return part.op == Op::call; }) &&
         !needs_guard(builder_.program, value))
@@ -144,14 +171,16 @@ class Inverter {
       use_own_indices(any.domain, expr);
       return invert(expr);
     }
-    is_possible_ &= !is_table(expr);
     for (Expr& operand : expr.operands) invert(operand);
     if (expr.op == Op::element && variables_.contains(expr.id)) {
-      is_possible_ &= is_own(expr.operands);
+      is_possible_ &= !is_table(expr) && is_own(expr.operands);
       expr = builder_.read(variables_.at(expr.id));
     }
     if (expr.op == Op::variable && formulas_.contains(VariableId(expr.id)))
       expr = formulas_.at(VariableId(expr.id));
+    if (goal_ == Goal::nest && expr.op == Op::field && expr.operands[0].op == Op::make_tuple &&
+        !names_array(expr) && !needs_guard(builder_.program, expr))
+      expr = Expr(expr.operands[0].operands[expr.id]);
   }
 
   bool is_own(const std::vector<Expr>& subscripts) const {
@@ -225,7 +254,10 @@ class Inverter {
     const std::vector<VariableId> earlier(result_.locals.begin(), result_.locals.end());
     for (tree::Stmt& stmt : statements) add(std::move(stmt), along.body);
     result_.region.reset();
-    is_possible_ = is_possible_ && !uses(along.body, earlier) && is_wavefront(along.body, index);
+    inline_calls(along.body);
+    is_possible_ = is_possible_ && !uses(along.body, earlier) &&
+                   (goal_ == Goal::nest || is_wavefront(along.body, index));
+    result_.of_statements.push_back(along.counter->variable);
     rewrite(along.body, [&](Expr& part) {
       if (is_variable(part, index)) part.id = along.counter->variable.value;
     });
@@ -251,6 +283,7 @@ class Inverter {
 
   Builder& builder_;
   std::vector<VariableId> changing_, assigned_;
+  const Goal goal_;
   const bool is_serial_;
   std::map<std::uint32_t, int> store_counts_;      // By array.
   std::map<std::uint32_t, VariableId> variables_;  // For the arrays that the loops declare.
@@ -262,17 +295,23 @@ class Inverter {
 }  // namespace
 
 bool diverges(const tree::Stmt& loop) {
-  const std::optional<Expr>& condition = std::get<tree::Loop>(loop.node).condition;
-  return condition && condition->op == Op::reduce && condition->reduce[0].asks_who_is_left;
+  const auto* trips = std::get_if<tree::Loop>(&loop.node);
+  return trips && trips->condition && trips->condition->op == Op::reduce &&
+         trips->condition->reduce[0].asks_who_is_left;
 }
 
 std::optional<OneIndex> for_each_index(Builder& builder, tree::Block loops) {
-  Inverter inverter(builder, loops, false);
+  Inverter inverter(builder, loops, Inverter::Goal::each_index);
   return std::move(inverter).run(std::move(loops));
 }
 
 std::optional<OneIndex> as_serial_code(Builder& builder, tree::Block loops) {
-  Inverter inverter(builder, loops, true);
+  Inverter inverter(builder, loops, Inverter::Goal::serial_code);
+  return std::move(inverter).run(std::move(loops));
+}
+
+std::optional<OneIndex> as_nest(Builder& builder, tree::Block loops) {
+  Inverter inverter(builder, loops, Inverter::Goal::nest);
   return std::move(inverter).run(std::move(loops));
 }
 

@@ -1,7 +1,8 @@
 // Turns loops around parallel statements inside out, into the code that one index runs. The arrays
-// that the loops declare become its variables, and masks become branches.
+// that the loops declare become its variables, masks become branches, and functions that read
+// arrays are written out.
 //
-// Both functions take loops whose names, of arrays too, are already those of the IR.
+// These functions take loops whose names, of arrays too, are already those of the IR.
 #pragma once
 
 #include "compiler/lower/builder.h"
@@ -14,6 +15,9 @@ struct OneIndex {
   std::set<VariableId> locals;  // Those that stand for arrays.
   bool diverges = false;        // Whether indices may make different trips.
   bool outermost_diverges = false;
+  bool has_inlined_loops = false;  // They are each index's own.
+  std::vector<VariableId>
+      of_statements;  // The counters of loops that stand for parallel statements.
 };
 
 /// Whether it is a block's loop whose indices make their own trips.
@@ -25,6 +29,9 @@ std::optional<OneIndex> for_each_index(Builder& builder, tree::Block loops);
 
 /// For loops that store single elements, or one diagonal of a table from the diagonals before.
 std::optional<OneIndex> as_serial_code(Builder& builder, tree::Block loops);
+/// The same with any statements over a range, and with formulas in place of the names of integers.
+/// The code means what the loops do only if no index of such a statement names what another stores.
+std::optional<OneIndex> as_nest(Builder& builder, tree::Block loops);
 
 /// The variables that the code declares, counts with or assigns.
 std::vector<VariableId> variables_set_by(const tree::Block& code);

@@ -1,9 +1,15 @@
 // Finds the loops that can run as one kernel (plan/private_loop.h), and emits them so.
 
+#include "compiler/lower/private_loops.h"
+
+#include <ranges>
+
 #include "base/thresholds.h"
 #include "compiler/ir/effects.h"
+#include "compiler/ir/walk.h"
 #include "compiler/lower/legs.h"
 #include "compiler/lower/one_index.h"
+#include "compiler/lower/recurrences.h"
 #include "compiler/lower/statements.h"
 #include "compiler/lower/strips.h"
 
@@ -54,11 +60,7 @@ class PrivateLoopLowering {
     if (effects.calls_extern || rank_ == kernel::kMaxRank ||
         (one_.region && !effects.variables.written.empty()))
       return std::nullopt;
-    for (const Access& access : accesses_)
-      if (!std::ranges::count(loop_.operands, array_of(access.element), &Rows::array))
-        loop_.operands.push_back(rows_of(array_of(access.element)));
-    if (!std::ranges::all_of(loop_.operands, [&](const Rows& rows) { return suits(rows); }))
-      return std::nullopt;
+    if (!find_operands(rank_)) return std::nullopt;
     // Without an array to walk along, the loop steps in time, which sweeps do as well. But a
     // block's own variables should not go to memory on each trip.
     const auto walked =
@@ -91,7 +93,44 @@ class PrivateLoopLowering {
     return std::move(loop_);
   }
 
+  std::optional<PrivateLoop> run_as_store(bool updates) && {
+    const auto stored = std::ranges::find_if(accesses_, &Access::writes);
+    const auto reads_target = [&](const Access& access) {
+      return !access.writes && access.element.id == stored->element.id;
+    };
+    const int least_followed = updates || std::ranges::none_of(accesses_, reads_target) ? 1 : rank_;
+    // Sweeps do better with a large table that is read anywhere: they fetch only what they read.
+    const auto is_looked_up = [&](const Rows& rows) {
+      const Axes& axes = program_.arrays[rows.array].region.axes;
+      double size = 1;
+      for (const Axis axis : axes) size *= double(builder_.known_count(axis).value_or(INT32_MAX));
+      return rows.count_followed() == 0 && size > threshold(16384.0, 4.0);
+    };
+    const auto is_sparse = [&](const Rows& rows) {
+      return builder_.may_be_sparse.contains(rows.array);
+    };
+    if (EffectAnalysis(program_).of(one_.code).calls_extern || rank_ == kernel::kMaxRank ||
+        !find_operands(least_followed) || std::ranges::any_of(loop_.operands, is_looked_up) ||
+        std::ranges::any_of(loop_.operands, is_sparse))
+      return std::nullopt;
+    loop_.region = builder_.region(one_.region.value());
+    loop_.code = with_borders(builder_, loop_, one_.code);
+    loop_.trips = loop_.outer_trips = builder_.hold(as_real(integer(1)));
+    loop_.done = builder_.new_variable("", Type::boolean());
+    return std::move(loop_);
+  }
+
  private:
+  /// Each array that is stored must follow so many of the indices.
+  bool find_operands(int least_followed) {
+    for (const Access& access : accesses_)
+      if (!std::ranges::count(loop_.operands, array_of(access.element), &Rows::array))
+        loop_.operands.push_back(rows_of(array_of(access.element)));
+    return std::ranges::all_of(loop_.operands, [&](const Rows& rows) {
+      return suits(rows) && (!rows.writes || rows.count_followed() >= least_followed);
+    });
+  }
+
   /// Whether it can be evaluated before the loop, once and for all.
   bool is_invariant(const Expr& expr) const {
     const Effects effects = EffectAnalysis(program_).of(expr);
@@ -116,6 +155,7 @@ class PrivateLoopLowering {
     Rows rows{id};
     for (const auto& [element, writes] : accesses_)
       rows.writes |= writes && array_of(element) == id;
+    rows.lasts = !rows.writes && builder_.loop_depth > 0 && !builder_.changing.contains(id);
     const auto border = constant_of(program_.arrays[id].border);
     const bool may_shift =
         !rows.writes && (border == int(Border::none) || border == int(Border::constant));
@@ -188,9 +228,8 @@ class PrivateLoopLowering {
     const Array& array = program_.arrays[rows.array];
     if (!constant_of(array.border) || !std::ranges::all_of(array.region.axes, &Axis::unit_stride))
       return false;
-    return !rows.writes || (rows.count_followed() == rank_ &&
-                            (is_built(rows) ? cleared_.contains(rows.array)
-                                            : !builder_.may_be_sparse.contains(rows.array)));
+    return !rows.writes || (is_built(rows) ? cleared_.contains(rows.array)
+                                           : !builder_.may_be_sparse.contains(rows.array));
   }
 
   bool is_built(const Rows& rows) const {
@@ -319,7 +358,7 @@ class PrivateLoopLowering {
   }
 
   Builder& builder_;
-  const std::set<ArrayId>& cleared_;
+  const std::set<ArrayId> cleared_;
   const Program& program_;
   OneIndex one_;
   const int rank_;
@@ -347,7 +386,26 @@ bool is_plain(const tree::Block& code) {
          });
 }
 
+bool is_alike(const PrivateLoop& one, const PrivateLoop& other) {
+  return one.strip == other.strip && one.region.axes == other.region.axes &&
+         one.has_evident_overlaps == other.has_evident_overlaps;
+}
+
+bool has_recurrence(const Block& block) {
+  bool found = false;
+  walk(block, [&](const Statement& statement) {
+    found |= statement.as<PrivateLoop>() && statement.as<PrivateLoop>()->recurrence;
+  });
+  return found;
+}
+
 }  // namespace
+
+std::optional<PrivateLoop> as_private_store(Builder& builder, tree::Block store, bool updates) {
+  std::optional<OneIndex> one = for_each_index(builder, std::move(store));
+  return one ? PrivateLoopLowering(builder, std::move(*one), {}).run_as_store(updates)
+             : std::nullopt;
+}
 
 /// A kernel has no trip to save after. So a loop whose every trip is an iteration stays as it is,
 /// unless it is a block's, and its indices each make their own trips.
@@ -358,12 +416,7 @@ bool StatementLowering::may_be_private(const tree::Stmt& stmt) const {
   return !marks || marks == Iteration::Marks::inner_trip || diverges(stmt);
 }
 
-std::optional<PrivateLoop> StatementLowering::as_private_loop(tree::Block loops,
-                                                              const std::set<ArrayId>& cleared) {
-  if (!is_plain(loops)) return std::nullopt;
-  const auto& first = std::get<tree::Loop>(loops[0].node);
-  const Otherwise otherwise =
-      count_written_out(first) ? Otherwise::written_out : Otherwise::in_step;
+tree::Block StatementLowering::with_names_of_ir(tree::Block loops) {
   for (tree::Stmt& loop : loops) rename(loop);
   for_each_statement(loops, [&](tree::Stmt& stmt) {
     if (current_ != &main_ && source_.sources[stmt.span.file].library) stmt.span = builder_.span;
@@ -372,13 +425,31 @@ std::optional<PrivateLoop> StatementLowering::as_private_loop(tree::Block loops,
     if (auto* declare = std::get_if<tree::DeclareArray>(&stmt.node))
       declare->array = tree::ArrayId(array(declare->array).value);
   });
+  return loops;
+}
 
-  if (auto one = for_each_index(builder_, loops))
-    if (auto loop = PrivateLoopLowering(builder_, std::move(*one), cleared).run(otherwise))
-      return loop;
-  auto one = as_serial_code(builder_, std::move(loops));
-  return one ? PrivateLoopLowering(builder_, std::move(*one), cleared).run(otherwise)
-             : std::nullopt;
+StatementLowering::Attempt StatementLowering::try_private_loop(
+    std::span<const tree::Stmt> statements, const std::set<ArrayId>& cleared) {
+  Attempt made;
+  if (!is_plain({statements.begin(), statements.end()})) return made;
+  const Otherwise otherwise = count_written_out(std::get<tree::Loop>(statements[0].node))
+                                  ? Otherwise::written_out
+                                  : Otherwise::in_step;
+  const tree::Block loops = with_names_of_ir({statements.begin(), statements.end()});
+  const auto attempt = [&](const std::function<std::optional<PrivateLoop>()>& make) {
+    std::optional<PrivateLoop> loop;
+    Block before = builder_.collect([&] { loop = make(); });
+    if (loop) made.push_back({std::move(before), std::move(*loop)});
+  };
+  const auto lowered = [&](std::optional<OneIndex> one) {
+    return one ? PrivateLoopLowering(builder_, std::move(*one), cleared).run(otherwise)
+               : std::nullopt;
+  };
+  attempt([&] { return lowered(for_each_index(builder_, loops)); });
+  if (!made.empty()) return made;
+  if (loops.size() == 1) attempt([&] { return as_recurrence(builder_, loops[0]); });
+  attempt([&] { return lowered(as_serial_code(builder_, loops)); });
+  return made;
 }
 
 /// Only a guess, which the runtime checks. That check would sort an array that is still being
@@ -406,43 +477,37 @@ std::size_t StatementLowering::lower_private_loops(std::span<const tree::Stmt> b
   const Span outer = builder_.span;
   if (current_ == &main_ || !source_.sources[statements[0].span.file].library)
     builder_.span = statements[0].span;
-  struct Attempt {
-    std::optional<PrivateLoop> loop;
-    Block before;
-  };
-  const auto attempt = [&](std::span<const tree::Stmt> loops) {
-    Attempt made;
-    made.before = builder_.collect([&] {
-      made.loop = as_private_loop({loops.begin(), loops.end()}, cleared);
-    });
-    return made;
-  };
   // Neighbours, such as an elimination and its back substitution, move their rows only once.
-  Attempt best = attempt(statements.first(1));
-  std::size_t count = best.loop ? 1 : 0;
-  for (; best.loop && count < statements.size() && may_be_private(statements[count]); ++count) {
-    const auto is_alike = [&](const Attempt& other) {
-      return other.loop && other.loop->strip == best.loop->strip &&
-             diverges(statements[count]) == diverges(statements[0]) &&
-             other.loop->region.axes == best.loop->region.axes &&
-             other.loop->has_evident_overlaps == best.loop->has_evident_overlaps;
-    };
-    if (!is_alike(attempt(statements.subspan(count, 1)))) break;
-    Attempt joined = attempt(statements.first(count + 1));
-    if (joined.loop) joined.loop->has_evident_overlaps = best.loop->has_evident_overlaps;
-    if (!is_alike(joined)) break;
+  Attempt best = try_private_loop(statements.first(1), cleared);
+  std::size_t count = best.empty() ? 0 : 1;
+  const auto can_join = [&](const Attempt& one) {
+    return one.size() == 1 && !one[0].loop.recurrence && is_alike(one[0].loop, best[0].loop);
+  };
+  for (; can_join(best) && count < statements.size() && may_be_private(statements[count]);
+       ++count) {
+    if (diverges(statements[count]) != diverges(statements[0]) ||
+        !can_join(try_private_loop(statements.subspan(count, 1), cleared)))
+      break;
+    Attempt joined = try_private_loop(statements.first(count + 1), cleared);
+    if (!joined.empty()) joined[0].loop.has_evident_overlaps = best[0].loop.has_evident_overlaps;
+    if (!can_join(joined)) break;
     best = std::move(joined);
   }
-  if (best.loop) {
-    builder_.append(std::move(best.before));
-    builder_.emit(*best.loop);
+  if (!best.empty()) {
     // If it is declined only for its length, the loops inside it can still be private.
     is_second_version_ = std::ranges::any_of(statements.first(count), diverges);
-    Block trips = builder_.collect([&] {
+    Block rest = builder_.collect([&] {
       for (const tree::Stmt& stmt : statements.first(count)) lower(stmt);
     });
     is_second_version_ = false;
-    builder_.emit(If{best.loop->done, {}, std::move(trips), If::Asks::if_rows_are_at_hand});
+    best.back().loop.holds_recurrence = best.back().loop.is_serial() && has_recurrence(rest);
+    for (auto& [before, loop] : best | std::views::reverse)
+      rest = builder_.collect([&] {
+        builder_.append(std::move(before));
+        builder_.emit(loop);
+        builder_.emit(If{loop.done, {}, std::move(rest), If::Asks::if_rows_are_at_hand});
+      });
+    builder_.append(std::move(rest));
   }
   builder_.span = outer;
   return count;

@@ -8,6 +8,7 @@
 #include "compiler/lower/components.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/lower.h"
+#include "compiler/lower/own_rows.h"
 #include "compiler/lower/record_fields.h"
 #include "compiler/lower/row_bounds.h"
 #include "compiler/lower/scalings.h"
@@ -47,11 +48,12 @@ StatementLowering::StatementLowering(const tree::Program& source, const FileForm
 
 Program StatementLowering::run(const MeshSteps& mesh_steps) && {
   Block body = builder_.collect([&] {
-    for (std::size_t place = 0; place <= source_.main.size(); ++place) {
-      if (mesh_steps.contains(place))
-        for (const MeshStep& step : mesh_steps.at(place)) lower_mesh_step(step);
-      if (place < source_.main.size()) lower(source_.main[place]);
+    std::size_t next = 0;
+    for (const auto& [place, steps] : mesh_steps) {
+      lower_from(std::span(source_.main).first(place), std::exchange(next, place));
+      for (const MeshStep& step : steps) lower_mesh_step(step);
     }
+    lower_from(source_.main, next);
     builder_.emit(Return{});
   });
   finish(std::move(body));
@@ -198,13 +200,15 @@ void StatementLowering::bind(VariableId source, std::optional<Expr> value) {
 }
 
 void StatementLowering::lower(const tree::Block& block) {
-  in_own_scope([&] {
-    for (std::size_t next = 0; next < block.size();) {
-      const std::size_t taken = lower_private_loops(block, next);
-      if (taken == 0) lower(block[next]);
-      next += std::max<std::size_t>(taken, 1);
-    }
-  });
+  in_own_scope([&] { lower_from(block, 0); });
+}
+
+void StatementLowering::lower_from(std::span<const tree::Stmt> block, std::size_t next) {
+  while (next < block.size()) {
+    const std::size_t taken = lower_private_loops(block, next);
+    if (taken == 0) lower(block[next]);
+    next += std::max<std::size_t>(taken, 1);
+  }
 }
 
 void StatementLowering::lower(const tree::Stmt& stmt) {
@@ -339,11 +343,19 @@ void StatementLowering::lower(const tree::Parallel& parallel) {
   Expr target =
       element(builder_.program, array_named(parallel.array, builder_.span), {}, builder_.span);
   for (const Expr& subscript : parallel.subscripts) target.operands.push_back(rename(subscript));
-  if (parallel.adds_by_key)
-    return lower_adding_by_key(builder_, domain, std::move(target), rename(parallel.value));
-  Expr stored = as_stored(builder_, array_of(target), rename(parallel.value));
-  if (lower_scaling_by_key(builder_, domain, target, stored)) return;
-  lower_parallel(builder_, domain, std::move(target), std::move(stored));
+  const Expr new_value = rename(parallel.value);
+  const auto as_sweeps = [&] {
+    if (parallel.adds_by_key) return lower_adding_by_key(builder_, domain, target, new_value);
+    Expr stored = as_stored(builder_, array_of(target), new_value);
+    if (lower_scaling_by_key(builder_, domain, target, stored)) return;
+    lower_parallel(builder_, domain, target, std::move(stored));
+  };
+  const std::optional<PrivateLoop> in_place = as_store_to_own_rows(
+      builder_,
+      {domain, tree::ArrayId(target.id), target.operands, new_value, parallel.adds_by_key});
+  if (!in_place) return as_sweeps();
+  builder_.emit(*in_place);
+  builder_.emit(If{in_place->done, {}, builder_.collect(as_sweeps), If::Asks::if_rows_are_at_hand});
 }
 
 void StatementLowering::exit_unless(Expr condition, Label label) {

@@ -72,6 +72,7 @@ class StatementLowering {
   ArrayId new_array(tree::ArrayId source, Array array);
   void bind(VariableId source, std::optional<Expr> value);
   void lower(const tree::Block& block);
+  void lower_from(std::span<const tree::Stmt> block, std::size_t next);
   void lower(const tree::Stmt& stmt);
   void lower_mesh_step(const MeshStep& source);
   void move_if_renumbered(ArrayId id, Renumber::Kind kind);
@@ -128,7 +129,14 @@ class StatementLowering {
   std::size_t lower_private_loops(std::span<const tree::Stmt> block, std::size_t first);
   std::set<ArrayId> arrays_cleared_by(std::span<const tree::Stmt> statements);
   bool may_be_private(const tree::Stmt& stmt) const;
-  std::optional<PrivateLoop> as_private_loop(tree::Block loops, const std::set<ArrayId>& cleared);
+  tree::Block with_names_of_ir(tree::Block loops);
+  struct Version {
+    Block before;
+    PrivateLoop loop;
+  };
+  using Attempt = std::vector<Version>;  // Each runs if those before it have declined.
+  Attempt try_private_loop(std::span<const tree::Stmt> statements,
+                           const std::set<ArrayId>& cleared);
 
   // calls.cpp
   void lower(const tree::Call& call);

@@ -6,6 +6,7 @@
 #include "compiler/ir/affine.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/reduction_traits.h"
+#include "compiler/lower/own_rows.h"
 #include "compiler/plan/sparseness.h"
 #include "front/tree/walk.h"
 
@@ -234,7 +235,9 @@ class Chooser {
       } else if (is_parameter) {
         continue;
       } else if (array.storage == Storage::automatic && is_built_by_entries(id)) {
-        if (becomes_a_field(id)) continue;
+        if (becomes_a_field(id) ||
+            (!within_own_rows(id).empty() && !sizes.start_sparse.contains(id.value)))
+          continue;
         choices.starts_sparse.insert(id);
         if (may_fill_up(id)) choices.watches[id] = plan::Watch::for_filling_up;
       } else if (is_made_by_formula(id)) {
@@ -247,8 +250,8 @@ class Chooser {
       }
     }
     for (const std::uint32_t id : sizes.start_sparse) {
-      choices.starts_sparse.emplace(id);
-      choices.watches[ArrayId(id)] = plan::Watch::for_being_thin;
+      if (choices.starts_sparse.emplace(id).second)
+        choices.watches[ArrayId(id)] = plan::Watch::for_being_thin;
     }
     for (const Arrays* sources : {&choices.starts_sparse, &choices.made_by_formula})
       choices.may_be_sparse.insert(sources->begin(), sources->end());
@@ -269,7 +272,7 @@ class Chooser {
       if (array.storage != Storage::automatic || foreseen.is_filled_otherwise ||
           by_form.starts_sparse.contains(id) || by_form.made_by_formula.contains(id))
         continue;
-      if (is_thinly_built(foreseen)) {
+      if (has_long_rows(foreseen) || is_thinly_built(foreseen)) {
         choices.start_sparse.insert(id.value);
         sparse.insert(id);
       } else if (!foreseen.extents.empty() &&
@@ -299,6 +302,30 @@ class Chooser {
     const int split = array.rank == 2 ? 1 : array.factors[0];
     return std::max(product_of(extents.first(split)), product_of(extents.subspan(split))) >
            kLongestSide * tiles;
+  }
+
+  /// If loops update each index's own rows of it, as with a running histogram, the dimensions of a
+  /// row. Such an array soon fills up, unless its rows are long.
+  std::vector<int> within_own_rows(ArrayId array) const {
+    std::vector<int> dimensions;
+    for (const Parallel* store : stores_to(array)) {
+      if (cover_of(*store) != Cover::entries) continue;
+      dimensions = dimensions_within_own_rows(*store);
+      if (dimensions.empty() || !uses_.loop_stores.contains(store)) return {};
+    }
+    return dimensions;
+  }
+
+  bool has_long_rows(const ForeseenArray& foreseen) const {
+    const ArrayId id = foreseen.array;
+    const std::vector<int> dimensions = within_own_rows(id);
+    if (dimensions.empty() || uses_.read.contains(id) || !is_built_by_entries(id) ||
+        becomes_a_field(id))
+      return false;
+    if (foreseen.extents.empty()) return true;
+    double length = 1;
+    for (const int d : dimensions) length *= foreseen.extents[d];
+    return length > threshold(1024.0, 16.0);
   }
 
   /// Whether it is large, gets few stores, and would slow no loop down by being sparse. A matrix
@@ -552,10 +579,14 @@ bool may_give_zeros(const Expr& value) {
 
 SizeChoices choose_by_size(const Program& program, const FileFormats& formats,
                            const std::vector<ForeseenArray>& arrays, int tiles) {
-  const auto is_small = [](const ForeseenArray& array) {
-    return !array.extents.empty() && product_of(array.extents) < double(plan::least_large());
+  const auto is_plain = [](const ForeseenArray& array) {
+    const auto is_to_own_rows = [](const ForeseenArray::Store& store) {
+      return !dimensions_within_own_rows(*store.statement).empty();
+    };
+    return !array.extents.empty() && product_of(array.extents) < double(plan::least_large()) &&
+           std::ranges::none_of(array.stores, is_to_own_rows);
   };
-  if (std::ranges::all_of(arrays, is_small)) return {};
+  if (std::ranges::all_of(arrays, is_plain)) return {};
   return Chooser(program).choose(formats, arrays, tiles);
 }
 

@@ -21,10 +21,7 @@ Expr is_in_axis(const Builder& builder, const Expr& element, int d) {
 
 class BorderWriter {
  public:
-  /// Says whether a subscript has been found to be inside its array.
-  using Tested = std::function<bool(const Expr&)>;
-
-  BorderWriter(Builder& builder, const PrivateLoop& loop, Tested is_tested)
+  BorderWriter(Builder& builder, const PrivateLoop& loop, IsTested is_tested)
       : builder_(builder), loop_(loop), is_tested_(std::move(is_tested)) {}
 
   /// Those of its own expressions, and not of the statements inside it.
@@ -90,12 +87,8 @@ class BorderWriter {
 
   Builder& builder_;
   const PrivateLoop& loop_;
-  Tested is_tested_;
+  IsTested is_tested_;
 };
-
-tree::Block with_borders(Builder& builder, const PrivateLoop& loop, tree::Block code) {
-  return BorderWriter(builder, loop, [](const Expr&) { return false; }).write(std::move(code));
-}
 
 /// Tests at once all subscripts that the code does not change and that use none of `varying`. If
 /// they are inside their arrays, a version without those tests runs.
@@ -129,8 +122,7 @@ tree::If with_tests_first(Builder& builder, const PrivateLoop& loop, const tree:
       if (std::ranges::none_of(tests, [&](const Expr& made) { return same(made, test); }))
         inside = both(inside, tests.emplace_back(test));
     }
-  return {inside, BorderWriter(builder, loop, is_fixed).write(code),
-          with_borders(builder, loop, code)};
+  return {inside, with_borders(builder, loop, code, is_fixed), with_borders(builder, loop, code)};
 }
 
 bool has_loop(const tree::Block& code) {
@@ -273,6 +265,11 @@ class StripWriter {
 
 }  // namespace
 
+tree::Block with_borders(Builder& builder, const PrivateLoop& loop, tree::Block code,
+                         const IsTested& is_tested) {
+  return BorderWriter(builder, loop, is_tested).write(std::move(code));
+}
+
 tree::Block one_at_a_time(Builder& builder, const PrivateLoop& loop, tree::Block code) {
   for (const PrivateLoop::Rows& rows : loop.operands)
     if (std::ranges::all_of(rows.dimensions, &PrivateLoop::Rows::Dimension::is_own) &&
@@ -283,7 +280,7 @@ tree::Block one_at_a_time(Builder& builder, const PrivateLoop& loop, tree::Block
 
 std::optional<tree::Block> in_strips(Builder& builder, const PrivateLoop& loop,
                                      const OneIndex& one) {
-  if (one.diverges) return std::nullopt;
+  if (one.diverges || one.has_inlined_loops) return std::nullopt;
   StripWriter writer(builder, loop, one);
   tree::Block code = writer.write(one.code);
   return writer.is_possible() ? std::optional(std::move(code)) : std::nullopt;

@@ -5,9 +5,16 @@
 
 namespace tessel::lower {
 
-/// The code for one index at a time, in which a read outside an array gives its border or fails,
-/// and a store there fails. An innermost loop tests its subscripts once in each trip. The index's
-/// one element of an array over the region is kept in a variable.
+/// Says whether a subscript is known to be inside its array.
+using IsTested = std::function<bool(const Expr&)>;
+
+/// The code in which a read outside an array gives its border or fails, and a store there fails.
+tree::Block with_borders(
+    Builder& builder, const PrivateLoop& loop, tree::Block code,
+    const IsTested& is_tested = [](const Expr&) { return false; });
+
+/// That code for one index at a time. An innermost loop tests its subscripts once in each trip. The
+/// index's one element of an array over the region is kept in a variable.
 tree::Block one_at_a_time(Builder& builder, const PrivateLoop& loop, tree::Block code);
 
 /// The same, for a strip of indices that share their loops. A step of one index waits for its step

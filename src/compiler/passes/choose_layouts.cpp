@@ -176,7 +176,8 @@ std::set<Axes> regions_of_private_loops(const Program& program) {
     const auto* loop = statement.as<PrivateLoop>();
     if (!loop) return;
     for (const PrivateLoop::Rows& rows : loop->operands)
-      if (rows.dimensions[0].picked_by || (loop->is_serial() && rows.dimensions[0].is_walked) ||
+      if ((loop->recurrence && rows.writes) || rows.dimensions[0].picked_by ||
+          (loop->is_serial() && rows.dimensions[0].is_walked) ||
           (rows.dimensions[0].follows == 0 &&
            (loop->region.rank() == 1 || rows.dimensions.back().follows < 0)))
         regions.insert(program.arrays[rows.array].region.axes);
@@ -222,7 +223,7 @@ std::set<Axes> regions_for_one_tile(const Program& program) {
       if (!blocks_of(statement).empty()) continue;
       const auto* loop = statement.as<PrivateLoop>();
       const Touched<ArrayId> arrays = analysis.of(statement).arrays;
-      if (loop && loop->is_serial()) {
+      if (loop && loop->is_serial() && !loop->recurrence && !loop->holds_recurrence) {
         for (const ArrayId array : arrays.written) serial.insert(program.arrays[array].region.axes);
         continue;
       }
