@@ -190,6 +190,10 @@ class Explainer {
                                                   is_aligned(program_, *read, sweep.region);
         if (array.product)
           needs.insert("takes the product with " + name(*array.product) + " block by block");
+        else if (std::ranges::count(extents_of(*read), TableExtent::picks) > 0)
+          continue;
+        else if (std::ranges::count(extents_of(*read), TableExtent::picked) > 0)
+          needs.insert("fetches just what it looks up in " + name(array_of(*read)));
         else if (sweep.sharing == Sharing::replicated ||
                  (is_table(*read) && !std::ranges::count(extents_of(*read), TableExtent::followed)))
           needs.insert("each tile holds a whole copy of " + name(array_of(*read)));

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <ranges>
-
 #include "base/errors.h"
 #include "base/kernel/ranges.h"
 #include "comm/collectives/setup.h"
@@ -105,7 +103,7 @@ void Binding::update(std::span<Instance* const> arrays, std::span<const std::int
 }
 
 bool Binding::slide(std::uint32_t operand, const dense::Affine& indices, const Instance& array) {
-  return array.dense &&
+  return array.dense && sweep_.operands[operand].picked_by.empty() &&
          operands_[operand].slide({worker_.team, partition_, boxes_, true}, indices, *array.dense);
 }
 
@@ -205,6 +203,10 @@ void Binding::bind_operands(bool shares_moved, std::span<Instance* const> arrays
   for (std::uint32_t i : moved_)
     if (!arrays[i]->dense && arrays[i]->sparse)
       expanded_.insert_or_assign(i, Expansion(sweep_.operands[i], indices_[i], *arrays[i]));
+  for (std::uint32_t i : moved_)
+    if (const plan::Operand& table = sweep_.operands[i]; !table.picked_by.empty())
+      picked_.insert_or_assign(
+          i, PickedRows(int(table.anywhere.size()), indices_[i], arrays[i]->region, boxes_));
   std::erase_if(moved_, [&](std::uint32_t i) { return !is_dense(i, arrays); });
   for (std::uint32_t i : moved_) {
     const bool is_produced = producer_of(i).has_value();
@@ -214,8 +216,8 @@ void Binding::bind_operands(bool shares_moved, std::span<Instance* const> arrays
     operands_[i].aim(setting, sweep_.operands[i], indices_[i], *arrays[i]->dense, is_produced);
     // A copy would not show what the sweep itself writes, so a written array's stay apart.
     for (std::uint32_t j = 0; j < i && !is_written(arrays[i], arrays); ++j)
-      if (name_of(j) == name_of(i) && shapes_[j].layout == shapes_[i].layout &&
-          operands_[j].share_copies_with(operands_[i]))
+      if (name_of(j) == name_of(i) && is_dense(j, arrays) &&
+          shapes_[j].layout == shapes_[i].layout && operands_[j].share_copies_with(operands_[i]))
         break;
   }
   const TileId first_tile = worker_.team.own_tiles().begin;
@@ -234,53 +236,60 @@ void Binding::bind_operands(bool shares_moved, std::span<Instance* const> arrays
   }
 }
 
-std::vector<Picker> Binding::pickers_of(std::uint32_t operand,
+std::vector<Picker> Binding::pickers_of(std::uint32_t table,
                                         std::span<Instance* const> arrays) const {
   std::vector<Picker> pickers;
-  for (const std::uint32_t i : operands_[operand].picked_by()) {
-    if (!is_dense(i, arrays)) return {};
-    const dense::Array& array = *arrays[i]->dense;
-    Picker& picker =
-        pickers.emplace_back(Picker{{array.version(), array.format().border_value, indices_[i]},
-                                    std::vector<dense::Patch>(boxes_.size())});
+  for (const std::uint32_t i : sweep_.operands[table].picked_by) {
+    const dense::Array& array = arrays[i]->dense.value();
+    Picker& picker = pickers.emplace_back(
+        Picker{array.version(), indices_[i], std::vector<dense::Patch>(boxes_.size())});
     for (const Share& share : shares_) {
       const std::size_t own = share.tile - worker_.team.own_tiles().begin;
-      dense::Patch& view = picker.views[own];
-      view.origin = std::uintptr_t(operands_[i].origin(own, array));
-      std::ranges::copy(share.views[i].step, view.step.begin());
-      view.element_bytes = std::int64_t(array.element_bytes());
+      kernel::View view{};
+      operands_[i].set_steps(own, view);
+      picker.views[own] = {
+          std::uintptr_t(operands_[i].origin(own, array)), {}, sizeof(std::int64_t)};
+      std::ranges::copy(view.step, picker.views[own].step.begin());
     }
   }
   return pickers;
 }
 
+/// The pickers' own elements must have come.
+void Binding::pick_rows(std::span<Instance* const> arrays) {
+  for (auto& [table, rows] : picked_)
+    rows.plan(worker_.team, *arrays[table]->dense, pickers_of(table, arrays));
+  worker_.team.endpoint().send_together([&] {
+    for (auto& [table, rows] : picked_) rows.start(*arrays[table]->dense);
+  });
+  for (auto& [table, rows] : picked_) {
+    rows.finish(*arrays[table]->dense);
+    for (const Share& share : shares_) {
+      const std::size_t own = share.tile - worker_.team.own_tiles().begin;
+      share.views[table] = rows.view_of_table(own);
+      for (std::size_t p = 0; const std::uint32_t picker : sweep_.operands[table].picked_by)
+        share.views[picker] = rows.view_of_distances(own, p++);
+    }
+  }
+}
+
 void Binding::open(std::span<Instance* const> arrays) {
-  const auto is_picked = [&](std::uint32_t i) { return !operands_[i].picked_by().empty(); };
   for (Workspace& workspace : worker_.workspaces) workspace.memo.forget();
   for (auto& [i, expansion] : expanded_) expansion.fetch(worker_.team, partition_, *arrays[i]);
   worker_.team.endpoint().send_together([&] {
     for (std::uint32_t i : with_ghosts_) worker_.instances.start_halo(*arrays[i]);
-    for (std::uint32_t i : fetched_)
-      if (!is_picked(i)) operands_[i].start_fetch(worker_.team, *arrays[i]->dense);
+    for (std::uint32_t i : fetched_) operands_[i].start_fetch(worker_.team, *arrays[i]->dense);
   });
   for (std::uint32_t i : with_ghosts_) Instances::finish_halo(*arrays[i]);
   for (std::uint32_t i : written_) Instances::finish_halo(*arrays[i]);
-  for (std::uint32_t i : fetched_)
-    if (!is_picked(i)) operands_[i].finish_fetch();
-
-  // The subscripts are here now, and say which rows of the large tables are read.
-  auto picked = fetched_ | std::views::filter(is_picked);
-  for (std::uint32_t i : picked)
-    operands_[i].pick_rows({worker_.team, partition_, boxes_}, *arrays[i]->dense,
-                           pickers_of(i, arrays));
-  for (std::uint32_t i : picked) operands_[i].start_fetch(worker_.team, *arrays[i]->dense);
-  for (std::uint32_t i : picked) operands_[i].finish_fetch();
+  for (std::uint32_t i : fetched_) operands_[i].finish_fetch();
 
   const TileId first_tile = worker_.team.own_tiles().begin;
   for (const Share& share : shares_)
     for (std::size_t i = 0; i < operands_.size(); ++i)
       if (is_dense(i, arrays))
         share.views[i].origin = operands_[i].origin(share.tile - first_tile, *arrays[i]->dense);
+  if (!picked_.empty()) pick_rows(arrays);
 }
 
 void Binding::expand(Workspace& workspace, TileId tile, std::uint32_t stage,

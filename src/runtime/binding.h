@@ -6,6 +6,7 @@
 #include "data/dense/blocks.h"
 #include "runtime/expansion.h"
 #include "runtime/operand.h"
+#include "runtime/picked_rows.h"
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
@@ -61,10 +62,11 @@ class Binding {
   std::int64_t slabs() const { return slabs_; }
   std::int64_t elements() const { return elements_; }
   std::int64_t largest_block() const { return largest_block_; }
-  bool fetches() const { return !fetched_.empty() || expands(); }
+  bool fetches() const { return !fetched_.empty() || expands() || !picked_.empty(); }
   std::size_t copied_bytes() const {
     std::size_t bytes = 0;
     for (const BoundOperand& operand : operands_) bytes += operand.copied_bytes();
+    for (const auto& [table, rows] : picked_) bytes += rows.copied_bytes();
     return bytes;
   }
 
@@ -79,9 +81,9 @@ class Binding {
   plan::ArrayId name_of(std::uint32_t operand) const {
     return sweep_.operands[operand].access.array;
   }
-  /// Whether the operand is used, and is not expanded.
+  /// Whether the operand is used, and is neither expanded nor picked.
   bool is_dense(std::uint32_t operand, std::span<Instance* const> arrays) const {
-    return arrays[operand]->dense &&
+    return arrays[operand]->dense && sweep_.operands[operand].picked_by.empty() &&
            (sweep_.operands[operand].reads || sweep_.operands[operand].writes);
   }
   bool slide(std::uint32_t operand, const dense::Affine& indices, const Instance& array);
@@ -89,8 +91,8 @@ class Binding {
   void refuse_strays(std::span<Instance* const> arrays) const;
   void share_out();
   void bind_operands(bool shares_moved, std::span<Instance* const> arrays);
-  /// Of a table. None if one of them is expanded.
-  std::vector<Picker> pickers_of(std::uint32_t operand, std::span<Instance* const> arrays) const;
+  std::vector<Picker> pickers_of(std::uint32_t table, std::span<Instance* const> arrays) const;
+  void pick_rows(std::span<Instance* const> arrays);
   dense::Box between_neighbours(TileId tile) const;
   const plan::Skew& skew_of(std::uint32_t operand) const {
     return sweep_.stages[sweep_.operands[operand].stage].skew;
@@ -114,7 +116,8 @@ class Binding {
   std::vector<kernel::View> views_;
   std::int64_t slabs_ = 0, elements_ = 0, largest_block_ = 0;
   std::vector<BoundOperand> operands_;
-  std::map<std::uint32_t, Expansion> expanded_;  // These take the place of some.
+  std::map<std::uint32_t, Expansion> expanded_;  // These take the place of some,
+  std::map<std::uint32_t, PickedRows> picked_;   // and so do these.
   std::vector<std::uint32_t> moved_, with_ghosts_, fetched_, written_,
       awaited_;  // Numbers of operands.
 };

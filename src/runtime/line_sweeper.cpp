@@ -223,7 +223,7 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
   const auto table_bytes = [&](const Box& share) {
     double total = 0;
     for (const plan::Operand& operand : sweep_.operands) {
-      if (operand.anywhere.empty()) continue;
+      if (operand.anywhere.empty() || !operand.picked_by.empty()) continue;
       const Instance& array = worker_.instances[operand.access.array];
       double bytes =
           double(indices_of(operand.access, situation.region, worker_.frame).image(share).size()) *

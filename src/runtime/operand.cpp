@@ -73,8 +73,6 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   // A kernel goes on after a failed check, and reads the table's first element.
   stand_in_.resize(is_table_ && region_.box().empty() ? array.element_bytes() : 0);
   lender_ = nullptr;
-  picked_by_ = operand.picked_by;
-  picked_dimension_ = is_table_ ? operand.anywhere.front() : 0;
   const std::optional<Affine> positions = to_positions(indices, array.region());
   cells_ = positions.value_or(indices);
   for (int a = 0; a < region_.rank; ++a) {
@@ -175,11 +173,6 @@ bool BoundOperand::share_copies_with(BoundOperand& other) {
     below_[a] = std::max(below_[a], other.below_[a] - shift[a]);
     above_[a] = std::max(above_[a], other.above_[a] + shift[a]);
   }
-  if (picked_by_.empty() || other.picked_by_.empty() ||
-      picked_dimension_ != other.picked_dimension_)
-    picked_by_.clear();
-  else
-    std::ranges::copy(other.picked_by_, std::back_inserter(picked_by_));
   other.lender_ = this;
   return true;
 }
@@ -189,13 +182,6 @@ void BoundOperand::bind(const Setting& setting, const Array& array) {
   transfer_.reset();
   broadcast_.reset();
   fetched_ = {};
-  rows_ = {};
-  if (!picked_by_.empty() &&
-      (reach_ != Reach::anywhere || lender_ || spread_ || array.layout().is_replicated() ||
-       !PickedRows::could_pay(
-           double(needed_for(setting.partition.whole()).size()) * double(array.element_bytes()),
-           setting.team.size())))
-    picked_by_.clear();
   if (reach_ == Reach::scattered) return bind_scattered(setting, array);
   for (std::size_t i = 0; i < shares_.size(); ++i) {
     shares_[i].copied = false;
@@ -370,24 +356,6 @@ BoundOperand::Values BoundOperand::values_to_keep(const Array& array) const {
   return {keeps ? array.version() : 0, array.format().border_value};
 }
 
-void BoundOperand::pick_rows(const Setting& setting, const Array& array,
-                             std::span<const Picker> pickers) {
-  std::vector<PickedRows::Reader> readers;
-  for (int i = 0; i < std::ssize(shares_); ++i)
-    if (shares_[i].copied) readers.push_back({i, setting.shares[i], shares_[i].needed});
-  const Box whole = setting.partition.whole();
-  const bool are_current = fetched_.version != 0 && fetched_ == values_to_keep(array);
-  if (rows_.update(
-          {setting.team, array, picked_dimension_, {0, whole, needed_for(whole)}, readers, census_},
-          pickers, are_current))
-    fetched_ = {};
-}
-
-dense::Transfer* BoundOperand::transfer_in_use() {
-  if (rows_.transfer()) return rows_.transfer();
-  return transfer_ ? &*transfer_ : nullptr;
-}
-
 void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
   const Values values = values_to_keep(array);
   is_fetching_ = values.version == 0 || values != fetched_;
@@ -403,7 +371,7 @@ void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
       fill(dense::Patch::packed(share.copy.data(), share.cells, array.element_bytes()), share.cells,
            array.format().border_value.data());
   }
-  if (dense::Transfer* transfer = transfer_in_use()) return transfer->start(array, targets_);
+  if (transfer_) return transfer_->start(array, targets_);
   if (broadcast_) {
     const Bytes packed = broadcast_->run(team, array);
     for (std::size_t i = 0; i < shares_.size(); ++i)
@@ -417,7 +385,7 @@ void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
 
 void BoundOperand::finish_fetch() {
   if (reach_ == Reach::scattered || !is_fetching_) return;
-  if (dense::Transfer* transfer = transfer_in_use()) transfer->finish(targets_);
+  if (transfer_) transfer_->finish(targets_);
   if (!spread_ || !dense::echoes(border_)) return;
   for (const TileView& share : shares_)
     if (share.copied)

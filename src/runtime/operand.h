@@ -9,7 +9,6 @@
 #include "runtime/access.h"
 #include "runtime/instances.h"
 #include "runtime/picked_cells.h"
-#include "runtime/picked_rows.h"
 
 namespace tessel::runtime {
 
@@ -51,12 +50,6 @@ class BoundOperand {
     for (const TileView& share : shares_) bytes += share.copy.size();
     return bytes;
   }
-
-  /// If it is a table that need not be fetched whole, the operands that say which rows are read.
-  std::span<const std::uint32_t> picked_by() const { return picked_by_; }
-  /// Then this comes before each fetch, and after theirs. With no pickers, all rows are fetched.
-  void pick_rows(const Setting& setting, const dense::Array& array,
-                 std::span<const Picker> pickers);
 
   /// Only if it fetches. `put_back` stores what was written to copies; `drop_copies` frees them.
   void start_fetch(collectives::Team& team, const dense::Array& array);
@@ -138,10 +131,6 @@ class BoundOperand {
   std::optional<dense::BoxBroadcast> broadcast_;  // In its place.
   dense::Census census_;
 
-  std::vector<std::uint32_t> picked_by_;  // Also for those that use its copies.
-  int picked_dimension_ = 0;
-  PickedRows rows_;
-
   /// The copies of a table, or of a small array such as a profile, last for as long as its values
   /// do.
   struct Values {
@@ -150,7 +139,6 @@ class BoundOperand {
     bool operator==(const Values&) const = default;
   };
   Values values_to_keep(const dense::Array& array) const;
-  dense::Transfer* transfer_in_use();
 
   Values fetched_;
   bool is_fetching_ = false;

@@ -1,142 +1,286 @@
 #include "runtime/picked_rows.h"
 
-#include <bit>
-#include <map>
-#include <set>
+#include <cstring>
+#include <unordered_map>
 
-#include "base/thresholds.h"
+#include "base/errors.h"
 #include "comm/collectives/setup.h"
 
 namespace tessel::runtime {
 namespace {
 
 using dense::Box;
-using Request = dense::Transfer::Request;
+using dense::Point;
 
 /// The positions of `share` that differ along the dimensions in which the picker moves.
 Box distinct_in(Box share, const Picker& picker) {
-  const dense::Affine& indices = picker.values.indices;
   for (int d = 0; d < share.rank; ++d)
-    if (std::ranges::all_of(indices.slope, [&](const dense::Point& s) { return s[d] == 0; }))
+    if (std::ranges::all_of(picker.indices.slope, [&](const Point& s) { return s[d] == 0; }))
       share.high[d] = std::min(share.high[d], share.low[d] + 1);
   return share;
 }
 
-/// Whether reading all the subscripts costs less than one copy of the table does.
-bool are_few(const PickedRows::Setting& setting, std::span<const Picker> pickers) {
-  const double kBytesLikeOneSubscript = threshold<double>(16, 1);
-  double subscripts = 0;
-  for (const Picker& picker : pickers)
-    subscripts += double(distinct_in(setting.whole.share, picker).size());
-  return subscripts * kBytesLikeOneSubscript <=
-         double(setting.whole.needed.size()) * double(setting.table.element_bytes());
+/// Where this worker has what the tile owns.
+const dense::Tile& home_of(const dense::Array& table, std::size_t tile) {
+  return table.tiles()[table.layout().is_replicated() ? 0 : tile];
 }
 
-/// Rows are fetched in bands of 2 to this power, which are long enough to be copied at full speed.
-int band_shift(const Box& needed, int dimension, std::int64_t element_bytes) {
-  const std::int64_t kLeastBytes = threshold<std::int64_t>(8192, 1),
-                     kLeastAdjacentBytes = threshold<std::int64_t>(512, 1);
-  std::int64_t adjacent = element_bytes;
-  for (int a = dimension + 1; a < needed.rank; ++a) adjacent *= needed.extent(a);
-  const std::int64_t row = needed.size() / needed.extent(dimension) * element_bytes;
-  return int(std::bit_width(
-      std::uint64_t(std::max((kLeastBytes - 1) / row, (kLeastAdjacentBytes - 1) / adjacent))));
-}
-
-template <class Integer>
-void mark_bands(const dense::Patch& view, const Box& positions, const kernel::Range& range,
-                int shift, std::vector<char>& is_read) {
-  const int last = positions.rank - 1;
-  const std::int64_t length = positions.extent(last), step = view.step[last];
-  for_each_row(positions, [&](const dense::Point& start) {
-    const auto* const subscripts = reinterpret_cast<const Integer*>(view.at(start));
-    for (std::int64_t k = 0; k < length; ++k) {
-      const std::uint64_t row =
-          std::uint64_t(std::int64_t{subscripts[k * step]}) - std::uint64_t(range.first);
-      // After a failed check, a kernel goes on with the first row.
-      is_read[row < std::uint64_t(range.count) ? row >> shift : 0] = true;
-    }
-  });
-}
-
-/// One request for each run of bands that the reader's subscripts name.
-void request_rows(const PickedRows::Setting& setting, const PickedRows::Reader& reader,
-                  std::span<const Picker> pickers, std::vector<Request>& requests) {
-  const int a = setting.dimension;
-  const kernel::Range& range = setting.table.region().ranges[a];
-  const int shift = band_shift(reader.needed, a, std::int64_t(setting.table.element_bytes()));
-  std::vector<char> is_read(((range.count - 1) >> shift) + 1);
-  for (const Picker& picker : pickers) {
-    const dense::Patch& view = picker.views[reader.tile];
-    const auto mark = view.element_bytes == 4 ? mark_bands<std::int32_t> : mark_bands<std::int64_t>;
-    mark(view, distinct_in(reader.share, picker), range, shift, is_read);
+/// The same part of the row that is `at`.
+Box moved_to(Box row, const Point& at, int picked_rank) {
+  for (int a = 0; a < picked_rank; ++a) {
+    row.low[a] = at[a];
+    row.high[a] = at[a] + 1;
   }
-  auto end = is_read.begin();
-  for (auto start = end; (start = std::find(end, is_read.end(), 1)) != is_read.end();) {
-    end = std::find(start, is_read.end(), 0);
-    Box rows = reader.needed;
-    rows.low[a] = (start - is_read.begin()) << shift;
-    rows.high[a] = std::min<std::int64_t>(range.count, (end - is_read.begin()) << shift);
-    requests.push_back({setting.table.owned().begin + reader.tile, rows, reader.tile});
-  }
+  return row;
 }
 
-/// Whether, over all workers, a second plan and its messages would spare too little. Collective.
-bool leave_little_out(const PickedRows::Setting& setting, std::span<const Request> requests) {
-  const std::int64_t kLeastPartSpared = threshold<std::int64_t>(8, 1024);
-  std::int64_t surplus = 0;
-  for (const PickedRows::Reader& reader : setting.readers)
-    surplus += reader.needed.size() - reader.needed.size() / kLeastPartSpared;
-  for (const Request& request : requests) surplus -= request.box.size();
-  return collectives::sum_of_all(setting.team, surplus) < 0;
-}
-
-/// Adds the other workers' requests for this one's elements.
-void share_requests(collectives::Team& team, const dense::Layout& layout,
-                    std::vector<Request>& requests) {
-  std::map<Rank, std::vector<Request>> to_rank;
-  for (const Request& request : requests) {
-    std::set<Rank> owners;
-    layout.for_each_overlap(intersection(request.box, layout.region().box()),
-                            [&](TileId tile, const Box&) { owners.insert(team.owner_of(tile)); });
-    owners.erase(team.rank());
-    for (const Rank owner : owners) to_rank[owner].push_back(request);
-  }
-  std::vector<collectives::Parcel> parcels;
-  for (const auto& [rank, wanted] : to_rank)
-    parcels.push_back(collectives::Parcel::of(rank, wanted));
-  for (const collectives::Parcel& parcel : all_to_all(team, std::move(parcels)))
-    std::ranges::copy(parcel.as<Request>(), std::back_inserter(requests));
+/// How many elements there are from the first of the box to past its last.
+std::int64_t span_of(const Box& box, const dense::Patch& patch) {
+  std::int64_t span = 1;
+  for (int a = 0; a < box.rank; ++a) span += (box.extent(a) - 1) * patch.step[a];
+  return span;
 }
 
 }  // namespace
 
-bool PickedRows::could_pay(double table_bytes, int workers) {
-  constexpr double kBytesLikeOneMessage = 1024;
-  return table_bytes > threshold(std::max(256.0 * 1024, kBytesLikeOneMessage * workers), 0.0);
+PickedRows::PickedRows(int picked_rank, const dense::Affine& indices, const dense::Region& table,
+                       std::span<const Box> shares)
+    : picked_rank_(picked_rank), cells_(indices), readers_(shares.size()) {
+  for (int a = 0; a < table.rank; ++a) {
+    const kernel::Range& range = table.ranges[a];
+    cells_.base[a] = a < picked_rank ? 0 : (indices.base[a] - range.first) / range.stride;
+    for (std::int64_t& slope : cells_.slope[a]) slope /= range.stride;
+  }
+  for (std::size_t i = 0; i < shares.size(); ++i) readers_[i].share = shares[i];
 }
 
-bool PickedRows::update(const Setting& setting, std::span<const Picker> pickers, bool are_current) {
-  const auto is_written = [](const Picker& picker) { return picker.values.version != 0; };
-  const bool have_lasted = std::ranges::all_of(pickers, is_written) &&
-                           std::ranges::equal(pickers, seen_, {}, &Picker::values);
-  if (have_lasted && (transfer_ || names_most_)) return false;
-  names_most_ = false;
-  seen_.clear();
-  for (const Picker& picker : pickers) seen_.push_back(picker.values);
-  const bool lack_rows = transfer_.has_value();
-  transfer_.reset();
-  if (are_current || pickers.empty() || !(have_lasted || are_few(setting, pickers)))
-    return lack_rows;
+Box PickedRows::rows_of(const dense::Array& table) const {
+  Box rows = table.region().box();
+  rows.rank = picked_rank_;
+  return rows;
+}
 
-  std::vector<Request> requests;
-  for (const Reader& reader : setting.readers) request_rows(setting, reader, pickers, requests);
-  names_most_ = leave_little_out(setting, requests);
-  if (names_most_) return lack_rows;
-  share_requests(setting.team, setting.table.layout(), requests);
-  transfer_.emplace(setting.team, setting.table.layout(), setting.table.format(), requests,
-                    &setting.census);
-  return lack_rows;
+/// A solver that is called again stores the same positions again, so they are compared.
+bool PickedRows::have_moved(collectives::Team& team, std::span<const Picker> pickers) {
+  bool have_moved = seen_.empty(), are_new = false;
+  seen_.resize(pickers.size());
+  for (std::size_t p = 0; p < pickers.size(); ++p) {
+    const Picker& picker = pickers[p];
+    const std::pair now(picker.version, picker.indices);
+    if (std::exchange(seen_[p], now) == now && picker.version != 0) continue;
+    are_new = true;
+    for (std::size_t i = 0; i < readers_.size(); ++i) {
+      readers_[i].picks.resize(pickers.size());
+      Picks& picks = readers_[i].picks[p];
+      picks.box = distinct_in(readers_[i].share, picker);
+      picks.positions.resize(picks.box.size());
+      std::int64_t* kept = picks.positions.data();
+      const int last = picks.box.rank - 1;
+      const std::int64_t length = picks.box.extent(last), step = picker.views[i].step[last];
+      for_each_row(picks.box, [&](const Point& first) {
+        const auto* const row = reinterpret_cast<const std::int64_t*>(picker.views[i].at(first));
+        std::int64_t differences = 0;
+        for (std::int64_t k = 0; k < length; ++k)
+          differences |= std::exchange(kept[k], row[k * step]) ^ row[k * step];
+        have_moved |= differences != 0;
+        kept += length;
+      });
+    }
+  }
+  return are_new && collectives::max_of_all(team, have_moved);
+}
+
+/// Sets the distances as if the buffer were at the origin, and returns the rows that go in it.
+std::vector<std::int64_t> PickedRows::number_rows(Reader& reader, const dense::Tile& home,
+                                                  const dense::Array& table) const {
+  const Box rows = rows_of(table);
+  const std::int64_t count = rows.size();
+  Box own = home.box;
+  own.rank = picked_rank_;
+  const auto own_distance = [&](std::int64_t position) -> std::int64_t {
+    if (position < 0 || position >= count) return -1;
+    if (picked_rank_ == 1)
+      return own.low[0] <= position && position < own.high[0]
+                 ? (position - own.low[0]) * home.patch.step[0]
+                 : -1;
+    const Point at = rows.position_at(position);
+    if (!own.contains(at)) return -1;
+    std::int64_t distance = 0;
+    for (int a = 0; a < picked_rank_; ++a) distance += (at[a] - own.low[a]) * home.patch.step[a];
+    return distance;
+  };
+
+  // Whenever the table's storage moves, each read of the buffer must be told.
+  std::int64_t own_lead = 0;
+  for (Picks& picks : reader.picks) {
+    picks.distances.resize(picks.positions.size());
+    std::ranges::transform(picks.positions, picks.distances.begin(), own_distance);
+    for (const std::int64_t distance : picks.distances) own_lead += distance < 0 ? -1 : 1;
+  }
+  const bool are_few = std::ranges::all_of(
+      reader.picks, [](const Picks& picks) { return picks.positions.size() <= UINT32_MAX; });
+  const dense::Patch packed = dense::Patch::packed(nullptr, reader.row, table.element_bytes());
+  reader.is_in_place = own_lead > 0 && are_few &&
+                       home.box.contains(moved_to(reader.row, own.low, picked_rank_)) &&
+                       span_of(reader.row, home.patch) <= 2 * reader.row.size();
+  reader.steps = reader.is_in_place ? home.patch : packed;
+  reader.steps.origin = 0;
+  reader.steps.origin = -std::uintptr_t(reader.steps.at(reader.row.low));
+  reader.row_step = span_of(reader.row, reader.steps);
+  reader.to_buffer = 0;
+
+  // The plan fetches a single element only once anyway, and the kernel then reads them in order.
+  std::unordered_map<std::int64_t, std::int64_t> numbers;
+  std::vector<std::int64_t> fetched;
+  const auto number_of = [&](std::int64_t position) -> std::int64_t {
+    if (position < 0 || position >= count) return 0;
+    if (!fetched.empty() && fetched.back() == position) return std::ssize(fetched);
+    if (reader.row.size() > 1)
+      if (const auto [known, is_new] = numbers.try_emplace(position, fetched.size() + 1); !is_new)
+        return known->second;
+    fetched.push_back(position);
+    return std::ssize(fetched);
+  };
+  for (Picks& picks : reader.picks) {
+    picks.in_buffer.clear();
+    for (std::size_t k = 0; k < picks.positions.size(); ++k) {
+      if (reader.is_in_place && picks.distances[k] >= 0) continue;
+      picks.distances[k] = number_of(picks.positions[k]) * reader.row_step;
+      if (reader.is_in_place) picks.in_buffer.push_back(std::uint32_t(k));
+    }
+  }
+  return fetched;
+}
+
+void PickedRows::inspect(collectives::Team& team, const dense::Array& table) {
+  const dense::Layout& layout = table.layout();
+  const Box rows = rows_of(table), whole_row = moved_to(table.region().box(), {}, picked_rank_);
+  travel_whole_ = true;
+  for (int a = picked_rank_; a < whole_row.rank; ++a)
+    travel_whole_ &=
+        !layout.cuts(a) && table.format().below[a] == 0 && table.format().above[a] == 0;
+  const std::int64_t leaf_length = travel_whole_ ? std::max<std::int64_t>(whole_row.size(), 1) : 1;
+
+  dense::RootFinder root_at(layout, table.format(), table.owned().begin);
+  std::vector<scatter::Leaves> leaves(readers_.size());
+  for (std::size_t i = 0; i < readers_.size(); ++i) {
+    Reader& reader = readers_[i];
+    if (reader.share.empty()) continue;
+    reader.row = moved_to(cells_.image(reader.share), {}, picked_rank_);
+    TESSEL_CHECK(whole_row.contains(reader.row), "a sweep reads beyond the rows that it picks");
+    const std::vector<std::int64_t> fetched = number_rows(reader, home_of(table, i), table);
+    reader.row_count = std::ssize(fetched);
+    // One element more lets the rows start a whole number of elements from any origin.
+    reader.buffer.reserve(((reader.row_count + 1) * reader.row_step + 1) * table.element_bytes());
+    reader.first_row = nullptr;
+
+    std::vector<scatter::Root> roots;
+    roots.reserve(fetched.size() * (travel_whole_ ? 1 : reader.row.size()));
+    for (const std::int64_t position : fetched) {
+      const Point at = rows.position_at(position);
+      if (travel_whole_) {
+        roots.push_back(root_at(at));
+        if (leaf_length > 1) roots.back().index /= leaf_length;
+        continue;
+      }
+      const int last = whole_row.rank - 1;
+      for_each_row(moved_to(reader.row, at, picked_rank_), [&](Point element) {
+        for (; element[last] < reader.row.high[last]; ++element[last])
+          roots.push_back(root_at(element));
+      });
+    }
+    leaves[i] = scatter::Leaves(roots);
+  }
+  const std::size_t leaf_bytes = leaf_length * table.element_bytes();
+  fetch_.emplace(std::make_shared<scatter::Plan>(team, std::move(leaves), leaf_bytes), leaf_bytes);
+  fetched_version_ = 0;
+}
+
+void PickedRows::plan(collectives::Team& team, const dense::Array& table,
+                      std::span<const Picker> pickers) {
+  if (have_moved(team, pickers)) inspect(team, table);
+}
+
+void PickedRows::start(const dense::Array& table) {
+  is_fetching_ =
+      std::exchange(fetched_version_, table.version()) != table.version() || table.version() == 0;
+  if (is_fetching_) start_fetch(fetch_.value(), table);
+}
+
+/// The table may have swapped its storage with another array's.
+void PickedRows::aim(Reader& reader, const dense::Tile& home) const {
+  const std::int64_t bytes = reader.steps.element_bytes;
+  char* const old_rows = std::exchange(reader.first_row, reader.buffer.data());
+  reader.origin = reader.first_row;
+  if (!reader.is_in_place) return;
+  reader.origin = home.patch.at(moved_to(reader.row, home.box.low, picked_rank_).low);
+  const std::int64_t gap = std::intptr_t(reader.first_row) - std::intptr_t(reader.origin);
+  const std::int64_t to_buffer = dense::divide_up(gap, bytes);
+  reader.first_row += to_buffer * bytes - gap;
+  if (old_rows && old_rows != reader.first_row)
+    std::memmove(reader.first_row, old_rows, (reader.row_count + 1) * reader.row_step * bytes);
+  const std::int64_t shift = to_buffer - std::exchange(reader.to_buffer, to_buffer);
+  if (shift == 0) return;
+  for (Picks& picks : reader.picks)
+    for (const std::uint32_t k : picks.in_buffer) picks.distances[k] += shift;
+}
+
+void PickedRows::finish(const dense::Array& table) {
+  if (is_fetching_) fetch_.value().finish();
+  const auto bytes = std::int64_t(table.element_bytes());
+  const Bytes border =
+      table.format().border == Border::constant ? table.format().border_value : Bytes(bytes);
+  for (std::size_t i = 0; i < readers_.size(); ++i) {
+    Reader& reader = readers_[i];
+    if (reader.share.empty()) continue;
+    aim(reader, home_of(table, i));
+    dense::Patch to = reader.steps;
+    to.origin += std::uintptr_t(reader.first_row);
+    fill(to, reader.row, border.data());
+    if (!is_fetching_ || reader.row_count == 0) continue;
+
+    const Box sent = travel_whole_ ? moved_to(table.region().box(), {}, picked_rank_) : reader.row;
+    const char* const leaves = fetch_.value().take(int(i));
+    if (sent == reader.row && sent.size() == reader.row_step) {
+      std::memcpy(reader.first_row + reader.row_step * bytes, leaves,
+                  reader.row_count * reader.row_step * bytes);
+      continue;
+    }
+    dense::Patch from = dense::Patch::packed(leaves, sent, bytes);
+    for (std::int64_t n = 0; n < reader.row_count; ++n, from.origin += sent.size() * bytes) {
+      to.origin += reader.row_step * bytes;
+      copy(from, to, reader.row);
+    }
+  }
+}
+
+kernel::View PickedRows::view_of_table(std::size_t i) const {
+  const Reader& reader = readers_[i];
+  dense::Patch row = reader.steps;
+  row.origin += std::uintptr_t(reader.origin);
+  kernel::View view{row.at(cells_.base)};
+  for (int a = picked_rank_; a < cells_.array_rank; ++a)
+    for (int d = 0; d < cells_.sweep_rank; ++d) view.step[d] += cells_.slope[a][d] * row.step[a];
+  return view;
+}
+
+kernel::View PickedRows::view_of_distances(std::size_t i, std::size_t picker) const {
+  const Picks& picks = readers_[i].picks[picker];
+  dense::Patch patch = dense::Patch::packed(nullptr, picks.box, sizeof(std::int64_t));
+  const auto& slopes = seen_[picker].second.slope;
+  for (int d = 0; d < picks.box.rank; ++d)
+    if (std::ranges::all_of(slopes, [&](const Point& s) { return s[d] == 0; })) patch.step[d] = 0;
+  patch.origin = 0;
+  patch.origin = std::uintptr_t(picks.distances.data()) - std::uintptr_t(patch.at(picks.box.low));
+  kernel::View view{patch.at({})};
+  std::ranges::copy(patch.step, view.step);
+  return view;
+}
+
+std::size_t PickedRows::copied_bytes() const {
+  std::size_t bytes = 0;
+  for (const Reader& reader : readers_) bytes += reader.buffer.size();
+  return bytes;
 }
 
 }  // namespace tessel::runtime

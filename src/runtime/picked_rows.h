@@ -1,7 +1,14 @@
-// Fetches only the rows of a table that a tile's subscripts name, as in `sound[other[k], f]`.
+// Brings each tile just the rows of a table that it reads, as in `sound[other[k], f]`. A row may be
+// a single element. This is an inspector and an executor, as with PETSc's scatters.
 //
-// A tile's copy keeps the whole table's shape, so kernels index it as they would a full one. The
-// rest of the copy is never touched. See journal/fetching-only-the-rows-read.md.
+// An earlier sweep has stored the row of each read (plan::Operand::picked_by). A tile's own rows
+// are read where they lie, and the others are fetched into a packed buffer. The kernel finds both
+// through a kept array of distances:
+//
+//   positions    7   8  90   8          the tile owns rows 0 to 49
+//   distances    7r  8r  b   8r         r: the step between its rows; b: from there to the buffer
+//
+// See journal/fetching-only-the-rows-read.md.
 #pragma once
 
 #include <optional>
@@ -9,55 +16,72 @@
 #include <vector>
 
 #include "data/dense/affine.h"
-#include "data/dense/transfer.h"
+#include "data/dense/roots.h"
 
 namespace tessel::runtime {
 
-/// An operand whose elements are subscripts of a table.
+/// An operand whose elements are positions of a table's rows.
 struct Picker {
-  /// All that its values depend on. It is the same on all workers.
-  struct Values {
-    std::uint64_t version = 0;
-    Bytes border;
-    dense::Affine indices;
-    bool operator==(const Values&) const = default;
-  };
-  Values values;
+  std::uint64_t version = 0;
+  dense::Affine indices;
   std::vector<dense::Patch> views;  // For each of this worker's tiles, by the sweep's positions.
 };
 
 class PickedRows {
  public:
-  /// One tile's part of the sweep, and all of the table that it might read.
-  struct Reader {
-    int tile = 0;  // Among this worker's.
-    dense::Box share, needed;
-  };
-  struct Setting {
-    collectives::Team& team;
-    const dense::Array& table;
-    int dimension;  // The one that the pickers' subscripts are for.
-    Reader whole;   // As if one tile ran all of the sweep.
-    std::span<const Reader> readers;
-    dense::Census& census;
-  };
+  /// The table's first `picked_rank` dimensions are those of its rows. `indices` says where the
+  /// sweep reads along the others, and `shares` what each of this worker's tiles runs.
+  PickedRows(int picked_rank, const dense::Affine& indices, const dense::Region& table,
+             std::span<const dense::Box> shares);
 
-  /// Whether a table is so large that leaving rows out could pay for planning it.
-  static bool could_pay(double table_bytes, int workers);
+  // These three come before each sweep, and are collective. They plan again only if some position
+  // has changed, and send only if that or the table has. Its layout and format are always the same.
+  void plan(collectives::Team& team, const dense::Array& table, std::span<const Picker> pickers);
+  void start(const dense::Array& table);
+  void finish(const dense::Array& table);
 
-  /// Chooses how the next fetch goes: by rows, unless `are_current` says that the copies have the
-  /// table's present values, or the subscripts are both new and many, or name nearly every row.
-  /// Without pickers it brings everything. Returns whether the copies may lack rows that are now
-  /// read. Collective.
-  bool update(const Setting& setting, std::span<const Picker> pickers, bool are_current);
+  // For this worker's i-th tile.
+  kernel::View view_of_table(std::size_t i) const;
+  kernel::View view_of_distances(std::size_t i, std::size_t picker) const;
 
-  /// None if the fetch is to bring everything.
-  dense::Transfer* transfer() { return transfer_ ? &*transfer_ : nullptr; }
+  std::size_t copied_bytes() const;
 
  private:
-  std::vector<Picker::Values> seen_;
-  bool names_most_ = false;  // Those subscripts, of the rows that the tiles might read.
-  std::optional<dense::Transfer> transfer_;
+  /// One picker's elements for one tile, in row-major order.
+  struct Picks {
+    dense::Box box;  // One position thick along the dimensions in which the picker does not move.
+    std::vector<std::int64_t> positions, distances;
+    std::vector<std::uint32_t> in_buffer;  // Which of them, if others are in place.
+  };
+  struct Reader {
+    dense::Box share;
+    dense::Box row;  // What it reads of the first row.
+    std::vector<Picks> picks;
+    bool is_in_place = false;    // Whether its own rows are.
+    dense::Patch steps;          // Of a row in the buffer, which starts at address 0.
+    std::int64_t row_step = 0;   // From one row of the buffer to the next, in elements.
+    std::int64_t row_count = 0;  // In the buffer, after one that has the border's value.
+    Buffer buffer;
+    char* first_row = nullptr;   // In that.
+    char* origin = nullptr;      // Where the distances count from.
+    std::int64_t to_buffer = 0;  // The distance to `first_row` that they have in them.
+  };
+
+  bool have_moved(collectives::Team& team, std::span<const Picker> pickers);
+  void inspect(collectives::Team& team, const dense::Array& table);
+  std::vector<std::int64_t> number_rows(Reader& reader, const dense::Tile& home,
+                                        const dense::Array& table) const;
+  void aim(Reader& reader, const dense::Tile& home) const;
+  dense::Box rows_of(const dense::Array& table) const;
+
+  int picked_rank_;
+  dense::Affine cells_;
+  std::vector<Reader> readers_;
+  std::vector<std::pair<std::uint64_t, dense::Affine>> seen_;  // The pickers' versions and indices.
+  bool travel_whole_ = false;  // A row is one leaf of the plan, and not a leaf for each element.
+  std::optional<scatter::Fetch> fetch_;
+  std::uint64_t fetched_version_ = 0;
+  bool is_fetching_ = false;
 };
 
 }  // namespace tessel::runtime

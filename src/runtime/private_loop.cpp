@@ -34,12 +34,13 @@ bool PrivateLoopStep::run() {
   if (*shapes != shapes_) {
     shapes_ = std::move(*shapes);
     indices_ = share_out_indices();
-    picks_.clear();
+    picks_ = {};
     wavefront_.reset();
     place();
     choose_wavefront();
   }
-  if (Picks picks = find_picks(); picks != picks_) {
+  Tour tour;
+  if (Picks picks = find_picks(tour); picks != picks_) {
     picks_ = std::move(picks);
     place();
   }
@@ -52,7 +53,10 @@ bool PrivateLoopStep::run() {
   }
   for (const plan::Rows& rows : step_.operands)
     if (rows.writes && !is_built(rows)) worker_.instances.for_writing(rows.array);
-  run_tiles();
+  if (picks_.are_dealt)
+    run_errands(tour);
+  else
+    run_tiles();
   for (std::size_t i = 0; i < moves_.size(); ++i)
     if (step_.operands[i].writes) finish_writing(i);
   built_.clear();
@@ -199,11 +203,12 @@ Layout PrivateLoopStep::share_out_indices() const {
 Box PrivateLoopStep::needed_by(TileId tile, std::size_t operand) const {
   const Box own = wavefront_ ? wavefront_->indices_of(tile) : indices_->box(tile);
   Box box = shapes_.windows[operand];
-  if (own.empty() || box.empty()) return {box.rank};
+  const bool is_visited = picks_.are_dealt && step_.operands[operand].count_followed() == 0;
+  if ((own.empty() && !is_visited) || box.empty()) return {box.rank};
   for (int a = 0; a < box.rank; ++a) {
     const plan::Rows::Dimension& dimension = step_.operands[operand].dimensions[a];
     const int d = dimension.follows;
-    if (const auto picked = picks_.find({operand, a}); picked != picks_.end()) {
+    if (const auto picked = picks_.intervals.find({operand, a}); picked != picks_.intervals.end()) {
       const auto [low, high] = picked->second[tile - TileId(0)];
       if (low >= high) return {box.rank};
       box.low[a] = low;
@@ -230,9 +235,11 @@ Box PrivateLoopStep::needed_by(TileId tile, std::size_t operand) const {
 }
 
 /// Only those that spare more than the round which finds them, and half of the copying.
-PrivateLoopStep::Picks PrivateLoopStep::find_picks() {
+PrivateLoopStep::Picks PrivateLoopStep::find_picks(Tour& tour) {
   const auto kLeastElements = threshold<std::int64_t>(1 << 17, 1);
   Picks picks;
+  std::optional<std::pair<std::size_t, kernel::Range>> dealt_by;
+  std::vector<Interval> dealt;
   for (std::size_t i = 0; i < moves_.size(); ++i) {
     if (worker_.team.tiles() == 1 || shapes_.windows[i].size() < kLeastElements) continue;
     for (int a = 0; a < shapes_.windows[i].rank; ++a) {
@@ -242,14 +249,46 @@ PrivateLoopStep::Picks PrivateLoopStep::find_picks() {
                                  step_.operands.begin();
       if (moves_[picker]) continue;
       const kernel::Range& axis = shapes_.layouts[i]->region().ranges[a];
+      if (dealt_by) {
+        if (dealt_by == std::pair(picker, axis)) picks.intervals[{i, a}] = dealt;
+        continue;
+      }
       std::vector<Interval> intervals = intervals_picked(picker, axis);
       double copied = 0;
       for (const auto& [low, high] : intervals) copied += low < high ? double(high - low - 1) : 0;
-      if (2 * copied <= double(axis.count) * worker_.team.tiles())
-        picks[{i, a}] = std::move(intervals);
+      const double row_bytes =
+          double(shapes_.windows[i].size()) / double(axis.count) *
+          double(size_of(worker_.plan.arrays[step_.operands[i].array].element));
+      if (2 * copied <= double(axis.count) * worker_.team.tiles()) {
+        picks.intervals[{i, a}] = std::move(intervals);
+      } else if (auto by_key = picks.intervals.empty() && step_.operands[i].count_followed() == 0
+                                   ? deal_by_picks(picker, axis, row_bytes, tour)
+                                   : std::nullopt) {
+        picks.intervals[{i, a}] = dealt = std::move(*by_key);
+        picks.are_dealt = true;
+        dealt_by = {picker, axis};
+      }
     }
   }
   return picks;
+}
+
+/// A pick that is outside the axis has the key -1.
+void PrivateLoopStep::for_each_pick(
+    std::size_t picker, const kernel::Range& axis,
+    const std::function<void(TileId, std::int64_t, std::int64_t)>& visit) const {
+  const TileRun own = worker_.team.own_tiles();
+  for (TileId tile = own.begin; tile < own.end; ++tile) {
+    const Box box = needed_by(tile, picker);
+    if (box.empty()) continue;
+    const dense::Patch& patch = patch_of(tile, picker);
+    std::int64_t position = box.low[0] - shapes_.windows[picker].low[0];
+    dense::for_each_row(box, [&](const dense::Point& first) {
+      const auto* const row = reinterpret_cast<const std::int64_t*>(patch.at(first));
+      for (const std::int64_t index : std::span(row, box.extent(box.rank - 1)))
+        visit(tile, position++, kernel::range_contains(axis, index) ? index - axis.first : -1);
+    });
+  }
 }
 
 std::vector<PrivateLoopStep::Interval> PrivateLoopStep::intervals_picked(
@@ -258,20 +297,60 @@ std::vector<PrivateLoopStep::Interval> PrivateLoopStep::intervals_picked(
     return Interval{std::min(one.low, other.low), std::max(one.high, other.high)};
   };
   std::vector<Interval> intervals(worker_.team.tiles());
-  const TileRun own = worker_.team.own_tiles();
-  for (TileId tile = own.begin; tile < own.end; ++tile) {
-    const Box box = needed_by(tile, picker);
-    if (box.empty()) continue;
-    const dense::Patch& patch = patch_of(tile, picker);
+  for_each_pick(picker, axis, [&](TileId tile, std::int64_t, std::int64_t key) {
     Interval& interval = intervals[tile - TileId(0)];
-    dense::for_each_row(box, [&](const dense::Point& first) {
-      const auto* const row = reinterpret_cast<const std::int64_t*>(patch.at(first));
-      for (const std::int64_t index : std::span(row, box.extent(box.rank - 1)))
-        if (kernel::range_contains(axis, index))
-          interval = join(interval, {index - axis.first, index - axis.first + 1});
-    });
-  }
+    if (key >= 0) interval = join(interval, {key, key + 1});
+  });
   collectives::combine_each(worker_.team, std::span(intervals), join);
+  return intervals;
+}
+
+/// Returns whether each index can carry all that is its own.
+bool PrivateLoopStep::find_loads(Tour& tour) const {
+  tour = {};
+  if (step_.rank != 1 || wavefront_ || meets_[0]) return false;
+  for (std::size_t i = 0; i < step_.operands.size(); ++i) {
+    const plan::Rows& rows = step_.operands[i];
+    if (is_built(rows) || rows.count_followed() == 0) continue;
+    const auto own = std::ranges::find_if(rows.dimensions, &plan::Rows::Dimension::is_own);
+    if (own == rows.dimensions.end() || shapes_.windows[i].empty() ||
+        std::ranges::any_of(rows.dimensions,
+                            [](const auto& one) { return one.picked_by.has_value(); }))
+      return false;
+    Errands::Load load{shapes_.windows[i], int(own - rows.dimensions.begin()),
+                       size_of(worker_.plan.arrays[rows.array].element), rows.writes};
+    load.first_row.high[load.dimension] = load.first_row.low[load.dimension] + 1;
+    tour.loads.push_back(load);
+    tour.operands.push_back(i);
+  }
+  return true;
+}
+
+/// Nothing if moving the indices would cost more than copies of all the rows.
+std::optional<std::vector<PrivateLoopStep::Interval>> PrivateLoopStep::deal_by_picks(
+    std::size_t picker, const kernel::Range& axis, double row_bytes, Tour& tour) {
+  const double kCostOfErrand =
+      threshold(8.0, 0.0);  // For each of its bytes, beside one that is copied.
+  constexpr std::int64_t kMostKeys = 1 << 20;
+  if (axis.count > kMostKeys || !find_loads(tour) ||
+      kCostOfErrand * double(Errands::bytes_of_each(tour.loads)) * double(indices_->fullest()) >
+          row_bytes * double(axis.count))
+    return std::nullopt;
+  std::vector<std::int64_t> counts(axis.count);
+  for_each_pick(picker, axis, [&](TileId tile, std::int64_t position, std::int64_t key) {
+    ++counts[tour.errands
+                 .emplace_back(Errands::Errand{std::max<std::int64_t>(key, 0), position, tile})
+                 .key];
+  });
+  collectives::combine_each(worker_.team, std::span(counts), std::plus());
+  const Deal deal(counts, worker_.team.tiles());
+  for (Errands::Errand& errand : tour.errands)
+    errand.tile = deal.tile_of(errand.key, errand.position);
+  std::vector<Interval> intervals;
+  for (int t = 0; t < worker_.team.tiles(); ++t) {
+    const auto [first, end] = deal.keys_of(TileId(t));
+    intervals.push_back({first, end});
+  }
   return intervals;
 }
 
@@ -350,8 +429,8 @@ std::unique_ptr<dense::Excerpt> PrivateLoopStep::plan_excerpt(std::size_t operan
   const plan::Rows& rows = step_.operands[operand];
   const dense::Array& array = worker_.instances.for_reading(rows.array);
   const Box& window = shapes_.windows[operand];
-  const bool is_picked =
-      std::ranges::any_of(picks_, [&](const auto& pick) { return pick.first.first == operand; });
+  const bool is_picked = std::ranges::any_of(
+      picks_.intervals, [&](const auto& pick) { return pick.first.first == operand; });
   if (!rows.writes && !is_picked && !wavefront_ && rows.count_followed() == 0 &&
       shapes_.region.size() > 1)
     return std::make_unique<dense::Excerpt>(worker_.team, array, window);
@@ -384,59 +463,101 @@ void PrivateLoopStep::run_tiles() {
   });
 }
 
-void PrivateLoopStep::run_tile(TileId tile, const Box& box, std::span<const dense::Patch> stored) {
-  constexpr std::int64_t kPartsPerThread = 4;  // Indices may differ in their work.
-  if (box.empty()) return;
-  std::vector<kernel::View> views(step_.operands.size());
-  for (std::size_t i = 0, next = 0; i < views.size(); ++i) {
-    if (is_built(step_.operands[i])) {
-      const Box all = worker_.instances[step_.operands[i].array].region.box();
-      std::ranges::copy(dense::Patch::packed(nullptr, all, 1).step, views[i].array_step);
-      continue;
-    }
-    views[i] = view_of(wavefront_ && step_.operands[i].writes ? stored[next++] : patch_of(tile, i));
+std::vector<kernel::View> PrivateLoopStep::views_of(TileId tile,
+                                                    std::span<const dense::Patch> stored) const {
+  std::vector<kernel::View> views;
+  for (std::size_t i = 0, next = 0; i < step_.operands.size(); ++i) {
+    const plan::Rows& rows = step_.operands[i];
+    views.push_back(
+        view_of(is_built(rows)
+                    ? dense::Patch::packed(nullptr, worker_.instances[rows.array].region.box(), 1)
+                : wavefront_ && rows.writes ? stored[next++]
+                                            : patch_of(tile, i)));
   }
+  return views;
+}
+
+void PrivateLoopStep::run_tile(TileId tile, const Box& box, std::span<const dense::Patch> stored) {
+  if (box.empty()) return;
+  const std::vector<kernel::View> views = views_of(tile, stored);
   int d = 0;
   while (d + 1 < box.rank && (box.extent(d) == 1 || meets_[d])) ++d;
-  const int threads = meets_[d] ? 1 : worker_.threads.count();
-  const std::int64_t parts = threads == 1 ? 1 : std::min(box.extent(d), kPartsPerThread * threads);
+  run_parts(tile, meets_[d] ? 1 : box.extent(d), [&](std::int64_t first, std::int64_t end) {
+    Box part = box;
+    part.low[d] += first;
+    if (!meets_[d]) part.high[d] = box.low[d] + end;
+    return [part, own = views](const auto& visit) mutable { visit(part, own); };
+  });
+}
+
+void PrivateLoopStep::run_errands(const Tour& tour) {
+  Errands errands(worker_.team, tour.loads,
+                  [&](TileId tile, std::size_t load) -> const dense::Patch& {
+                    return patch_of(tile, tour.operands[load]);
+                  });
+  errands.set_out(tour.errands);
+  const TileRun own = worker_.team.own_tiles();
+  for (TileId tile = own.begin; tile < own.end; ++tile) {
+    const std::vector<kernel::View> views = views_of(tile, {});
+    const std::span here = errands.at(tile);
+    run_parts(tile, std::ssize(here), [&](std::int64_t first, std::int64_t end) {
+      return [&, some = here.subspan(first, end - first),
+              own_views = views](const auto& visit) mutable {
+        for (Errands::Errand* errand : some) {
+          for (std::size_t load = 0; load < tour.loads.size(); ++load)
+            own_views[tour.operands[load]] = view_of(errands.patch_of(*errand, load));
+          visit(Box{1, {errand->position}, {errand->position + 1}}, own_views);
+        }
+      };
+    });
+  }
+  errands.come_back();
+}
+
+/// Shares `count` things among the threads.
+void PrivateLoopStep::run_parts(
+    TileId tile, std::int64_t count,
+    const std::function<Visits(std::int64_t, std::int64_t)>& visits_of) {
+  constexpr std::int64_t kPartsPerThread = 4;  // Indices may differ in their work.
+  if (count == 0) return;
+  const int threads = worker_.threads.count();
+  const std::int64_t parts = threads == 1 ? 1 : std::min(count, kPartsPerThread * threads);
   std::vector<Entries>& entries = built_[tile];
   entries.resize(parts);
   worker_.threads.run(parts, [&](int thread, std::int64_t part) {
-    Box share = box;
-    share.low[d] = box.low[d] + box.extent(d) * part / parts;
-    share.high[d] = box.low[d] + box.extent(d) * (part + 1) / parts;
-    run_part(worker_.workspaces[thread], share, views, entries[part]);
+    run_part(worker_.workspaces[thread],
+             visits_of(count * part / parts, count * (part + 1) / parts), entries[part]);
   });
   for (Workspace& workspace : worker_.workspaces)
     if (workspace.first_trap) worker_.traps.note(std::exchange(workspace.first_trap, {}));
 }
 
-void PrivateLoopStep::run_part(Workspace& workspace, const Box& box,
-                               std::vector<kernel::View> views, Entries& entries) const {
-  const auto run_on = [&](const Box& some) {
-    kernel::Block block{.operands = views.data()};
-    std::ranges::copy(some.low, block.low);
-    std::ranges::copy(some.high, block.high);
-    kernel_(&workspace.context, &block);
-  };
+void PrivateLoopStep::run_part(Workspace& workspace, const Visits& visits, Entries& entries) const {
   std::map<std::size_t, SparseRow> rows;
-  for (std::size_t i = 0; i < views.size(); ++i) {
+  for (std::size_t i = 0; i < step_.operands.size(); ++i) {
     if (!is_built(step_.operands[i])) continue;
-    const std::size_t bytes = size_of(worker_.plan.arrays[step_.operands[i].array].element);
-    kernel::Fetcher& row = rows.try_emplace(i, bytes).first->second;
-    views[i].origin = reinterpret_cast<char*>(&row);
-    entries.resize(views.size());
+    rows.try_emplace(i, size_of(worker_.plan.arrays[step_.operands[i].array].element));
+    entries.resize(step_.operands.size());
   }
-  if (rows.empty()) run_on(box);
-  for (std::int64_t n = 0; !rows.empty() && n < box.size() && workspace.trap.check == 0; ++n) {
-    Box one{box.rank, box.position_at(n)};
-    for (int d = 0; d < box.rank; ++d) one.high[d] = one.low[d] + 1;
-    run_on(one);
-    for (auto& [i, row] : rows) row.move_to(entries[i]);
-  }
-  if (workspace.trap.check != 0)
-    workspace.first_trap.keep_first(take_trap(worker_, step_, workspace));
+  visits([&](const Box& box, std::span<kernel::View> views) {
+    const auto run_on = [&](const Box& some) {
+      kernel::Block block{.operands = views.data()};
+      std::ranges::copy(some.low, block.low);
+      std::ranges::copy(some.high, block.high);
+      kernel_(&workspace.context, &block);
+    };
+    for (auto& [i, row] : rows)
+      views[i].origin = reinterpret_cast<char*>(static_cast<kernel::Fetcher*>(&row));
+    if (rows.empty()) run_on(box);
+    for (std::int64_t n = 0; !rows.empty() && n < box.size() && workspace.trap.check == 0; ++n) {
+      Box one{box.rank, box.position_at(n)};
+      for (int d = 0; d < box.rank; ++d) one.high[d] = one.low[d] + 1;
+      run_on(one);
+      for (auto& [i, row] : rows) row.move_to(entries[i]);
+    }
+    if (workspace.trap.check != 0)
+      workspace.first_trap.keep_first(take_trap(worker_, step_, workspace));
+  });
 }
 
 /// No two of the stores meet, so their turns need only differ.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "data/dense/excerpt.h"
+#include "runtime/errands.h"
 #include "runtime/legs.h"
 #include "runtime/worker.h"
 
@@ -49,7 +50,20 @@ class PrivateLoopStep {
     std::int64_t low = INT64_MAX, high = 0;
     bool operator==(const Interval&) const = default;
   };
-  using Picks = std::map<std::pair<std::size_t, int>, std::vector<Interval>>;
+  struct Picks {
+    std::map<std::pair<std::size_t, int>, std::vector<Interval>> intervals;
+    bool are_dealt = false;  // The indices go on errands.
+    bool operator==(const Picks&) const = default;
+  };
+  /// The indices that go on errands, and the operands that they carry.
+  struct Tour {
+    std::vector<Errands::Errand> errands;
+    std::vector<Errands::Load> loads;
+    std::vector<std::size_t> operands;
+  };
+  /// Calls its argument with boxes of indices, and the views that they are to have.
+  using Visits =
+      std::function<void(const std::function<void(const dense::Box&, std::span<kernel::View>)>&)>;
 
   bool is_built(const plan::Rows& rows) const;
   std::optional<Shapes> find_shapes();
@@ -59,7 +73,13 @@ class PrivateLoopStep {
   std::vector<bool> meeting_dimensions() const;
   void choose_wavefront();
   dense::Box needed_by(TileId tile, std::size_t operand) const;
-  Picks find_picks();
+  Picks find_picks(Tour& tour);
+  void for_each_pick(
+      std::size_t picker, const kernel::Range& axis,
+      const std::function<void(TileId, std::int64_t position, std::int64_t key)>& visit) const;
+  bool find_loads(Tour& tour) const;
+  std::optional<std::vector<Interval>> deal_by_picks(std::size_t picker, const kernel::Range& axis,
+                                                     double row_bytes, Tour& tour);
   std::vector<Interval> intervals_picked(std::size_t picker, const kernel::Range& axis);
   void place();
   bool repays_moving() const;
@@ -67,9 +87,12 @@ class PrivateLoopStep {
   std::unique_ptr<dense::Excerpt> plan_excerpt(std::size_t operand);
   const dense::Patch& patch_of(TileId tile, std::size_t operand) const;
   void run_tiles();
+  void run_errands(const Tour& tour);
+  std::vector<kernel::View> views_of(TileId tile, std::span<const dense::Patch> stored) const;
+  void run_parts(TileId tile, std::int64_t count,
+                 const std::function<Visits(std::int64_t, std::int64_t)>& visits_of);
   void run_tile(TileId tile, const dense::Box& box, std::span<const dense::Patch> stored = {});
-  void run_part(Workspace& workspace, const dense::Box& box, std::vector<kernel::View> views,
-                Entries& entries) const;
+  void run_part(Workspace& workspace, const Visits& visits, Entries& entries) const;
   void finish_building(std::size_t operand);
   void finish_writing(std::size_t operand);
   void share_results(TileId tile);

@@ -94,7 +94,8 @@ void Sweeper::find_arrays() {
         arrays_[i]->layout = worker_.instances.registry().layout_of(arrays_[i]->region);
       continue;
     }
-    if (i < sweep_.operands.size() && !sweep_.operands[i].anywhere.empty())
+    if (i < sweep_.operands.size() && !sweep_.operands[i].anywhere.empty() &&
+        sweep_.operands[i].picked_by.empty())
       worker_.instances.check_table(*arrays_[i], sweep_.operands[i]);
     if (arrays_[i]->dense || !arrays_[i]->sparse || !is_better_expanded(i))
       worker_.instances.dense(*arrays_[i]);

@@ -29,46 +29,23 @@ Operands::Operands(Writer& writer, const Region& region, std::span<const Task> t
     return use.writes || access(use.element).subscripts.back().offset.constant == 0;
   });
   for (Use& use : uses_) assign(use);
-  for (const Use& use : uses_)
-    if (is_table(use.element)) operands_[use.reference.operand].picked_by = pickers_of(use, tasks);
-}
-
-std::optional<std::uint32_t> Operands::picker_of(const Expr& position) const {
-  if (position.op != Op::subtract) return std::nullopt;
-  const Expr& check = position.operands[0];
-  if (check.op != Op::within || !same(check.operands[1], position.operands[1])) return std::nullopt;
-  const Expr& index = check.operands[0];
-  const Expr& subscript = index.op == Op::convert ? index.operands[0] : index;
-  const auto use =
-      std::ranges::find_if(uses_, [&](const Use& u) { return same(u.element, subscript); });
-  if (use == uses_.end() || !subscript.type.is_integer() || use->guarded ||
-      use->reference.distance != 0 || in_registers_.contains(array_of(subscript)))
-    return std::nullopt;
-  return use->reference.operand;
-}
-
-std::vector<std::uint32_t> Operands::pickers_of(const Use& table,
-                                                std::span<const Task> tasks) const {
-  const plan::Operand& operand = operands_[table.reference.operand];
-  const Array& array = writer_.program.arrays[operand.access.array];
-  if (operand.anywhere.empty() || operand.packed ||
-      constant_of(array.border) != int(Border::none) ||
-      !array.region.axes[operand.anywhere.front()].unit_stride)
-    return {};
-  std::set<std::uint32_t> pickers;
-  int other_uses = 0;
-  const auto note_use = [&](const Expr& part) {
-    if (part.op == Op::element && same(part, table.element)) ++other_uses;
-    if (part.builtin != Builtin::look_up || !same(part.operands[0], table.element)) return;
-    if (const auto picker = picker_of(part.operands[1 + operand.anywhere.front()])) {
-      pickers.insert(*picker);
-      --other_uses;
-    }
-  };
   for (const Task& task : tasks)
-    for (const Expr* value : values_of(task)) walk(*value, note_use);
-  if (other_uses > 0) return {};
-  return {pickers.begin(), pickers.end()};
+    for (const Expr* value : values_of(task))
+      walk(*value, [&](const Expr& part) { note_picks(part); });
+}
+
+void Operands::note_picks(const Expr& look_up) {
+  if (look_up.builtin != Builtin::look_up ||
+      std::ranges::count(extents_of(look_up.operands[0]), TableExtent::picked) == 0)
+    return;
+  const std::uint32_t table = find(look_up.operands[0]).operand;
+  const std::uint32_t picker = find(look_up.operands.back().operands[0]).operand;
+  for (std::uint32_t i = 0; i < operands_.size(); ++i)
+    if (std::ranges::count(operands_[i].picked_by, picker) > 0) {
+      TESSEL_CHECK(i == table, "two tables have the same picks");
+      return;
+    }
+  operands_[table].picked_by.push_back(picker);
 }
 
 bool Operands::follows_lead(std::uint32_t operand) const {
@@ -101,7 +78,8 @@ void Operands::assign(Use& use) {
   std::vector<int> anywhere;
   const std::vector<TableExtent> extents = extents_of(use.element);
   for (int d = 0; d < std::ssize(extents); ++d)
-    if (extents[d] != TableExtent::followed) anywhere.push_back(d);
+    if (extents[d] != TableExtent::followed && extents[d] != TableExtent::picks)
+      anywhere.push_back(d);
   const bool dense_rows = writer_.program.arrays[wanted.array].region.axes.back().unit_stride;
   for (std::uint32_t i = 0; dense_rows && i < operands_.size(); ++i) {
     plan::Operand& operand = operands_[i];
@@ -112,7 +90,8 @@ void Operands::assign(Use& use) {
     const std::int64_t centre = operand.access.subscripts.back().offset.constant;
     if (__builtin_sub_overflow(std::exchange(constant, centre), centre, &distance)) continue;
     if (moved != operand.access || use.guarded != operand.guarded || !anywhere.empty() ||
-        !operand.anywhere.empty() || use.writes || !plan::is_near(distance))
+        !operand.anywhere.empty() || std::ranges::count(extents, TableExtent::picks) > 0 ||
+        use.writes || !plan::is_near(distance))
       continue;
     operand.reads = true;
     operand.before = std::max(operand.before, -distance);

@@ -44,10 +44,8 @@ class Operands {
   void note(const Expr& element, bool writes, bool guarded);
   void note_reads(const Expr& value);
   void assign(Use& use);
-  /// The operand whose element is the subscript that this position in a table comes from.
-  std::optional<std::uint32_t> picker_of(const Expr& position) const;
-  /// See `plan::Operand::picked_by`.
-  std::vector<std::uint32_t> pickers_of(const Use& table, std::span<const Task> tasks) const;
+  /// Fills in `plan::Operand::picked_by`, if this is such a look-up.
+  void note_picks(const Expr& look_up);
 
   Writer& writer_;
   const Region& region_;

@@ -77,13 +77,6 @@ plan::Sweep write_sweep(Writer& writer, const Sweep& sweep) {
              other.access != read.access;
     });
   const Effects effects = writer.effects.of(Statement{sweep});
-  // Subscripts are inspected before the sweep starts, and only at each tile's own indices.
-  const auto changes = [&](std::uint32_t picker) {
-    return effects.arrays.written.contains(out.operands[picker].access.array);
-  };
-  for (plan::Operand& table : out.operands)
-    if (std::ranges::any_of(table.picked_by, changes) || out.stages[table.stage].skew.on_ghosts)
-      table.picked_by.clear();
   for (ReductionId id : effects.states.written) out.can_fail |= writer.plan.reductions[id].can_fail;
   if (effects.can_fail) out.listed = listed_in(writer.program, sweep.region);
   return out;

@@ -94,7 +94,8 @@ class Builder {
   /// The program's arrays that may be stored sparsely, and the compiler's own, such as the results
   /// of sums. Statements over any of them are emitted as queries too.
   std::set<ArrayId> may_be_sparse, sparse_temporaries;
-  std::set<ArrayId> inputs;              // Read from files.
+  std::set<ArrayId> inputs;              // Read from files,
+  std::set<ArrayId> may_come_sparse;     // and those of them whose files may list entries.
   std::set<VariableId> shows_zero_sign;  // See zero_signs.h.
   tree::ReductionId count;               // A plain sum of ints, for the compiler's own tests.
   std::set<ArrayId> changing;            // By the innermost loop.

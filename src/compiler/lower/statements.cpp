@@ -170,6 +170,7 @@ ArrayId StatementLowering::new_array(tree::ArrayId source, Array array) {
   sources_[id] = source;
   if (storage_.may_be_sparse.contains(source)) builder_.may_be_sparse.insert(id);
   if (facts_.is_read_from_file(source)) builder_.inputs.insert(id);
+  if (storage_.may_come_sparse.contains(source)) builder_.may_come_sparse.insert(id);
   if (changing_.contains(source)) builder_.changing.insert(id);
   return id;
 }

@@ -228,6 +228,7 @@ class Chooser {
       if (array.storage == Storage::dense && !is_parameter) continue;
       if (array.storage == Storage::sparse) choices.starts_sparse.insert(id);
       if (uses_.read.contains(id)) {
+        if (!formats.read_whole.contains(id.value)) choices.may_come_sparse.insert(id);
         if ((is_matrix || array.rank == 2) && !formats.read_whole.contains(id.value) &&
             !(formats.unknown.contains(id.value) && array.storage == Storage::automatic &&
               feeds_a_stencil(id)))

@@ -26,6 +26,7 @@ struct StorageChoices {
   std::set<tree::ArrayId> made_by_formula;
   /// Those, matrices from files that list entries, and all that is computed from any of them.
   std::set<tree::ArrayId> may_be_sparse;
+  std::set<tree::ArrayId> may_come_sparse;  // Any array that is read from a file that may do so.
 };
 
 /// The plan depends on sizes only through this, so most programs have one for all their sizes.

@@ -325,7 +325,7 @@ Expr Table::read_if_it_fits(Builder& builder, Expr view, const Expr& element) co
                   builder.count_of(source.region, last)});
 }
 
-Expr Table::fits(const Builder& builder) const {
+Expr Table::fits(const Builder& builder, std::int64_t affordable) const {
   const Region& region = builder.program.arrays[array_].region;
   auto is_followed = [&](int d) {
     return std::ranges::any_of(followed_,
@@ -335,7 +335,7 @@ Expr Table::fits(const Builder& builder) const {
       Builtin::can_look_up, Type::boolean(),
       {builtin(Builtin::tile_count, Type::integer(), {}), builder.read(space_.region.variable),
        bits(space_.region.rank(), is_followed), builder.read(region.variable),
-       bits(region.rank(), [&](int a) { return !followed_[a]; }), integer(threshold(16384, 4)),
+       bits(region.rank(), [&](int a) { return !followed_[a]; }), integer(affordable),
        boolean(!builder.may_be_sparse.contains(array_) &&
                !builder.sparse_temporaries.contains(array_))});
 }

@@ -19,8 +19,13 @@ class Table {
   Expr read(Builder& builder, Expr view, const Expr& element) const;
   /// The same, and faster for `trace[s, int(time)]`, where `fits` is known to hold.
   Expr read_if_it_fits(Builder& builder, Expr view, const Expr& element) const;
-  /// Whether each tile can afford it, as the sizes turn out.
-  Expr fits(const Builder& builder) const;
+  /// Whether each tile can afford it, as the sizes turn out. It always can so many elements.
+  Expr fits(const Builder& builder, std::int64_t affordable) const;
+  /// Whether a tile holds only its own part of one of the first dimensions.
+  bool follows_any_of(int dimensions) const {
+    return std::any_of(followed_.begin(), followed_.begin() + dimensions,
+                       [](const auto& one) { return one.has_value(); });
+  }
 
  private:
   struct Followed {

@@ -60,6 +60,10 @@ class LoopAnalysis {
     for (const ArrayId id : effects.arrays.written) ++array_writes_[id];
     if (const auto* gather = statement.as<Gather>()) subscripts_.insert(gather->positions);
     if (const auto* scatter = statement.as<Scatter>()) subscripts_.insert(scatter->positions);
+    if (const auto* sweep = statement.as<Sweep>())
+      for (const Expr* read : elements_read(sweep->tasks[0]))
+        if (std::ranges::count(extents_of(*read), TableExtent::picks) > 0)
+          subscripts_.insert(array_of(*read));
     has_other_names_ |= statement.as<Call>() || statement.as<Alias>();
   }
 
