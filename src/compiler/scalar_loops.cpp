@@ -72,7 +72,7 @@ void find(const Compiled& compiled, ScalarLoops which, Findings& findings) {
         add(*stepwise.insert(task.span).first, *why);
     if (const auto* loop = statement.as<ir::PrivateLoop>(); loop && loop->strip == 1)
       add(statement.span, tree::has_statement<tree::Loop>(loop->code)
-                              ? "each trip of this private loop may need the one before"
+                              ? "each trip of this loop may need the one before"
                               : "a store at a computed subscript");
   });
   const bool asks = which == ScalarLoops::all;

@@ -115,8 +115,9 @@ def test_a_table_that_only_a_serial_loop_works_on_is_never_moved(tessel):
         result = tessel("run", tessel.write(text.replace("pass in 0..2", "pass in 0..1")), "-n", 3, "--profile")  # A second asks after traps.
         return re.search(r"(\S+) +\S+ loop ", result.stdout + result.stderr)[1]
 
-    assert messages(DIAGONALS) == "-"
-    assert messages(DIAGONALS + "\niterate pass in 0..2 { cost = cost@(1, 0) }\nprint sum(cost)") != "-"
+    serial = DIAGONALS.replace("    [i in max", "    cost[0, 0] += 1\n    [i in max")  # So it is no recurrence.
+    assert messages(serial) == "-"
+    assert messages(serial + "\niterate pass in 0..2 { cost = cost@(1, 0) }\nprint sum(cost)") != "-"
 
 
 @pytest.mark.parametrize("loop", [
@@ -213,7 +214,8 @@ def test_rays_fetch_only_the_tables_of_their_own_sources(tessel):
         assert tessel(*command, "-n", 4, "--events", "events").stdout == tessel(*command, "--interpret").stdout
         return events_in(tessel.directory / "events", "finished")[-1]["sent_bytes"]
 
-    assert 3 * bytes_sent(1) < bytes_sent(37)
+    # Copies of all the tables would take nine times their size. Rays in no order go to their sources.
+    assert max(bytes_sent(1), bytes_sent(37)) < 24 * 6000 * 8 / 3
 
 
 def test_a_short_loop_inside_one_is_unrolled(tessel):

@@ -41,11 +41,11 @@ print sum(int(stack))""")
 
 def test_one_tile_does_not_copy_a_large_array_for_one_element_of_each_row(tessel):
     """The last row is in the border, so a table could not be read where it lies."""
-    program = tessel.write("""region S = [0..2000]
+    program = tessel.write("""region S = [0..6000]
 var traces: dense [S, S] i32 border 0 = 1
 var pick, found: [S] int
-[s in S] pick = s * s % 2000
+[s in S] pick = s * s % 6000
 [s in S] found = traces[s + 1, pick[s]]
 print sum(found)""")
-    done = tessel("run", program, "-n", 1, "--profile")
-    assert done.stdout == "1999\n" and "gather" in done.stderr
+    assert tessel("run", program, "-n", 1, "--events", "events").stdout == "5999\n"
+    assert events_in(tessel.directory / "events", "finished")[-1]["peak_memory_bytes"] < 1.5 * 6000 * 6000 * 4

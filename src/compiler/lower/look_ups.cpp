@@ -191,7 +191,8 @@ class ComputedReads {
       size *= double(builder_.known_count(axis).value_or(INT32_MAX));
     if (size > 0 && size <= double(kSmall)) return boolean(true);
     const Table table = table_for(builder_, element, space_);
-    if (may_be_sparse(builder_, id)) return table.fits(builder_, kSmall);
+    if (builder_.may_be_sparse.contains(id) || builder_.sparse_temporaries.contains(id))
+      return table.fits(builder_, kSmall);
 
     // One copy of a table that lasts serves all the trips.
     const int rank = picked_rank(builder_, element, site);
@@ -205,7 +206,7 @@ class ComputedReads {
     const auto kLastingBytes = threshold<std::int64_t>(8 << 20, 0);
     Expr fits = table.fits(builder_,
                            lasts && !picks_stay ? std::max(kSmall, kLastingBytes / bytes) : kSmall);
-    if (lasts || table.follows_any_of(rank)) return fits;
+    if (lasts || may_be_sparse(builder_, id) || table.follows_any_of(rank)) return fits;
 
     // A grid's picks would take more memory than its own arrays, however small the table.
     const Space space = picking_space(builder_, element, rank, site);

@@ -7,7 +7,6 @@
 #include "base/copying.h"
 #include "base/errors.h"
 #include "base/kernel/subscripts.h"
-#include "base/thresholds.h"
 #include "comm/collectives/setup.h"
 #include "data/dense/transfer.h"
 
@@ -182,55 +181,13 @@ void ElementList::copy_next(std::size_t count, char* to, const Index* places) {
 void Gather::run(Team& team, const Array& source, const Array& positions, Array& target) {
   TESSEL_CHECK(target.shared_layout() == positions.shared_layout() && &source != &target,
                "a gather's target must lie with its positions, and apart from its source");
-  if (std::exchange(version_, source.version()) != source.version() || version_ == 0) {
-    planned_ = 0;
-    copy_.reset();
-  }
-  if (copy_) return read_copy(positions, target);
-  if (known_.update(team, positions, source, target)) {
+  if (known_.update(team, positions, source, target))
     wanted_.emplace(team, source, known_.positions());
-    copy_if_it_pays(team, source, positions);
-  }
   wanted_->fetch(source);
   for (const Tile& tile : target.tiles())
     for_each_row(tile.box, [&](const Point& first) {
       wanted_->copy_next(tile.box.extent(tile.box.rank - 1), tile.patch.at(first));
     });
-  target.mark_written();
-}
-
-void Gather::copy_if_it_pays(Team& team, const Array& source, const Array& positions) {
-  // Making any plan takes about as long as receiving so many elements.
-  const double kElementsPerPlan = threshold<double>(4096, 4), kMostCopiedBytes = 8 << 20;
-  const Region& region = source.region();
-  const double earlier = std::exchange(
-      planned_, planned_ + kElementsPerPlan + positions.region().size() / team.size());
-  if (earlier < region.size() || region.size() == 0 ||
-      double(region.size()) * source.element_bytes() > kMostCopiedBytes)
-    return;
-  copy_.emplace(std::make_shared<Layout>(Layout::replicated(region, team.tiles())),
-                Format{source.element_bytes()}, source.owned());
-  redistribute(team, source, *copy_);
-}
-
-void Gather::read_copy(const Array& positions, Array& target) const {
-  const char* const elements = first_root(copy_->tiles().front());
-  const std::string zeros(target.element_bytes(), 0);
-  const char* const none = zeros.data();
-  const std::uint64_t size = copy_->region().size();
-  for (std::size_t t = 0; const Tile& tile : target.tiles()) {
-    const Patch& places = positions.tiles()[t++].patch;
-    for_each_row(tile.box, [&](const Point& first) {
-      const auto* const wanted = reinterpret_cast<const std::uint64_t*>(places.at(first));
-      char* const to = tile.patch.at(first);
-      with_size(target.element_bytes(),
-                [=, count = tile.box.extent(tile.box.rank - 1)](auto bytes) {
-                  for (std::int64_t i = 0; i < count; ++i)
-                    std::memcpy(to + i * bytes,
-                                wanted[i] < size ? elements + wanted[i] * bytes : none, bytes);
-                });
-    });
-  }
   target.mark_written();
 }
 

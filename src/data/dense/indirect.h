@@ -63,22 +63,13 @@ class ElementList {
 };
 
 /// target[i] = source at positions[i].
-///
-/// If the positions keep changing and the source does not, as when rays cross a model, planning
-/// soon costs more than a copy of the source for every worker would have. It then makes that copy.
 class Gather {
  public:
   void run(collectives::Team& team, const Array& source, const Array& positions, Array& target);
 
  private:
-  void copy_if_it_pays(collectives::Team& team, const Array& source, const Array& positions);
-  void read_copy(const Array& positions, Array& target) const;
-
   KnownPositions known_;
   std::optional<ElementList> wanted_;
-  std::uint64_t version_ = 0;  // Of the source, when last seen.
-  double planned_ = 0;         // What a worker has spent on plans since that changed, in elements.
-  std::optional<Array> copy_;
 };
 
 /// Stores values[i] at positions[i] of the target. Of colliding stores the last in row-major order
