@@ -161,6 +161,7 @@ class Pricer {
 
   void price(const Declare& declare, Span span) {
     const Array& made = program_.arrays[declare.array];
+    if (loop_) declared_in_loops_.insert(declare.array);
     if (!loop_ || declare.overwritten || made.starts_sparse || made.info.is_queried) return;
     waste(3 * traffic(made), span,
           "each trip fills " + quoted(made.info) + " with zeros, stores some of it, and reads all",
@@ -171,7 +172,7 @@ class Pricer {
     price_step();
     waste(kSortedElement * sizes_.size(program_.arrays[gather.target].region), span,
           quoted(program_.arrays[gather.source].info) +
-              " is too large for each tile to hold, so its owners are asked for each element",
+              " may be sparse, and is too large to hold, so its owners are asked for each element",
           "make the statement's own index its first subscript, or look up in a smaller array");
   }
 
@@ -300,6 +301,12 @@ class Pricer {
   void price_access(const Sweep& sweep, const Task& task, const Expr& element) {
     const Array& named = array(element);
     const double count = sizes_.size(sweep.region);
+    if (std::ranges::count(extents_of(element), TableExtent::picks) > 0 &&
+        declared_in_loops_.contains(array_of(element)))
+      waste(
+          kSortedElement * sizes_.size(named.region), task.span,
+          named.info.name + " change on each trip, so the owners are asked for each element afresh",
+          "make the statement's own index its first subscript, or look up in a smaller array");
     if (named.product || is_table(element)) return;
     pay(traffic(named) * std::min(1.0, count / std::max(1.0, sizes_.size(named.region))));
     const std::vector<Affine> subscripts = subscripts_of(program_, element, sweep.region.rank());
@@ -405,6 +412,7 @@ class Pricer {
   OperationCounter operations_{program_, [this](const auto& range) { return sizes_.trips(range); }};
   std::optional<Span> loop_;  // The innermost around what is being priced,
   double times_ = 1;          // and how often that runs.
+  std::set<ArrayId> declared_in_loops_;
   Effects changing_;          // What that loop does.
   bool in_query_ = false;     // Whether it is to visit only nonzeros.
   std::set<ArrayId> shrunk_;  // To a band, by the loop around it.

@@ -274,7 +274,6 @@ def test_a_compiler_that_is_too_old_is_no_bug_in_tessel(tessel, tmp_path):
 
 
 SLOW = """param lag = 2
-var place: [Grid] (int, int)
 var row: [0..n] f64
 """
 
@@ -296,7 +295,7 @@ def warnings_of(tessel, body, n):
         ("var p: [0..n * n, 0..12] f64 = 1; for t in 0..50 { p[0, t % 12] = t; total += sum(p * p) }", "whole vectors"),
         ("[(i, j) in Grid] a += b[j, i]", "down the columns"),
         ("[(i, j) in Grid where (i * j) % 7 == 0] a = exp(exp(a) * log(b)) / exp(b) + log(a)", "where the mask is false"),
-        ("[(i, j) in Grid] a = b[place[i, j]]", "asked for each element"),
+        ("[(i, j) in Grid] a = b[(i * j + k) % n, (i + j * k) % n]", "asked for each element"),
         ("var e: [Grid] f64; [(i, j) in [0..n by 3, 0..n]] e = b; a += e", "with zeros"),
         ("for t in 0..n * n { total = sin(total + t) }; a += total", "scalar code"),
     ],

@@ -7,10 +7,13 @@
 
 #include <algorithm>
 
+#include "base/thresholds.h"
 #include "compiler/ir/expressions.h"
 
 namespace tessel::emit {
 namespace {
+
+constexpr int kRowsInBand = 8;
 
 class PrivateLoopWriter {
  public:
@@ -26,7 +29,8 @@ class PrivateLoopWriter {
                            .done = writer_.slot(loop_.done),
                            .can_fail = effects.can_fail};
     std::string before = "tk::Checked k{context};\n", after;
-    counts_trips_ = effects.can_fail && !loop_.diverges && !loop_.is_serial();
+    counts_trips_ = effects.can_fail && !loop_.diverges && !loop_.is_serial() &&
+                    tree::has_statement<tree::Loop>(loop_.code);
     keeps_earliest_ = counts_trips_ || (effects.can_fail && loop_.recurrence);
     if (keeps_earliest_) {
       before += fmt::format("tk::EarliestTrap earliest{{{}}};\n", step.rank);
@@ -45,6 +49,8 @@ class PrivateLoopWriter {
       step.results.emplace_back(writer_.slot(result), size_of(type));
     }
     before += writer_.load(effects.variables.read);
+    if (loop_.recurrence)  // As a copy, which no store can change.
+      before += fmt::format("const auto piece = {};\n", Writer::name(loop_.recurrence->piece));
     for (const PrivateLoop::Rows& rows : loop_.operands) {
       before += find_array(rows.array, step.operands.size());
       step.operands.push_back(with_slots(rows));
@@ -87,12 +93,38 @@ class PrivateLoopWriter {
         code);
   }
 
-  std::string element_of_recurrence(const tree::Loop& element) {
-    const std::string code = writer_.block(element.body, "");
-    if (!writer_.effects.of(element.body).can_fail) return "{\n" + code + "}\n";
-    return fmt::format("k.move_to(1, {});\n",
-                       writer_.expression(element.counter->range.operands[0])) +
-           with_trap_set_aside(code);
+  /// Goes through a recurrence's box in bands of a few rows, and through each band by its
+  /// diagonals. An element waits for the one before it in its row, but not for the others of its
+  /// diagonal, so those fill the processor's pipeline. `qD` is the place in the box.
+  std::string through_box(const tree::Loop& box) {
+    const int depth = int(box.prelude.size());
+    const std::string piece = "piece.at";
+    const auto form = [&](int number) {
+      std::string sum = fmt::format("{}[{}]", piece, (depth + 1) * (number + 1));
+      for (int d = 0; d < depth; ++d)
+        sum += fmt::format(" + {}[{}] * q{}", piece, (depth + 1) * (number + 1) + 1 + d, d);
+      return sum;
+    };
+    std::string code = writer_.block(box.body, "");
+    if (writer_.effects.of(box.body).can_fail)
+      code = fmt::format("k.move_to(1, {});\n", form(depth)) + with_trap_set_aside(code);
+    for (int l = 0; l < depth; ++l)
+      code.insert(0,
+                  fmt::format("const int64_t {} = {};\n",
+                              Writer::name(std::get<tree::Declare>(box.prelude[l].node).variable),
+                              form(l)));
+    code = fmt::format(
+        "for (int64_t top = 0, height = {0}[{1}], width = {0}[{2}]; top < height; top += {3})\n"
+        "for (int64_t diagonal = 0, rows = tk::min<int64_t>({3}, height - top); diagonal < width + "
+        "rows - 1; ++diagonal) {{\n"
+        "const int64_t end = tk::min(rows, diagonal + 1);\n#pragma GCC unroll 1\n"
+        "for (int64_t row = tk::max<int64_t>(0, diagonal + 1 - width); row < end; ++row) {{\n"
+        "const int64_t q{4} = top + row, q{1} = diagonal - row;\n{5}}}\n}}\n",
+        piece, depth - 1, depth, threshold(kRowsInBand, 3), depth - 2, code);
+    for (int d = depth - 3; d >= 0; --d)
+      code.insert(
+          0, fmt::format("for (int64_t q{0} = 0; q{0} < {1}[{2}]; ++q{0})\n", d, piece, d + 1));
+    return code;
   }
 
   bool is_built(ArrayId id) const {
@@ -163,7 +195,7 @@ class PrivateLoopWriter {
     const auto* across = std::get_if<tree::Loop>(&stmt.node);
     if (!across || !across->counter || across->counter->variable != program_.indices[last_])
       return std::nullopt;
-    if (loop_.recurrence) return element_of_recurrence(*across);
+    if (loop_.recurrence) return through_box(*across);
     return count_trip() +
            fmt::format("{}#pragma GCC unroll 1\nfor (int64_t l = 0; l < width; ++l) {{\n{}{}}}\n",
                        loop_.has_evident_overlaps ? "#pragma GCC ivdep\n" : "",

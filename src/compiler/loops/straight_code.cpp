@@ -84,6 +84,9 @@ bool Knots::are_in(const tree::Block& code, int depth) {
   bool found = false;
   for (const tree::Stmt& stmt : code) {
     found |= std::holds_alternative<tree::Loop>(stmt.node);
+    // A store at a computed place would keep its small array in memory.
+    if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
+      found |= is_look_up(assign->target) && assign->target.operands[0].type.length <= kMostTried;
     for_each_expression(stmt, [&](const Expr& expr) { found = found || are_in(expr, depth); });
     const auto* branch = std::get_if<tree::If>(&stmt.node);
     if (!branch) continue;

@@ -2,6 +2,7 @@
 
 #include "compiler/ir/affine.h"
 #include "compiler/lower/private_loops.h"
+#include "compiler/lower/values.h"
 
 namespace tessel::lower {
 namespace {
@@ -34,6 +35,45 @@ std::optional<tree::Parallel> term_by_term(const Program& program, const tree::P
                         apply(update.op, type, {old, std::move(term)})};
 }
 
+/// Sweeps compute in vectors, reduce, and fetch only what they look up. So they go first with such
+/// parts, and the store is left with so few instructions that its misses of the cache overlap.
+void store_costly_parts(Builder& builder, tree::Parallel& store) {
+  const auto is_costly = [&](const Expr& part) {
+    const auto is_computed = [&](const Expr& subscript) {
+      return !affine_in(subscript, store.domain.indices);
+    };
+    return part.op == Op::call || part.op == Op::reduce || is_long_call(part) ||
+           (part.op == Op::divide && part.type.is_float()) ||
+           (part.op == Op::element && part.id != store.array.value &&
+            std::ranges::any_of(part.operands, is_computed));
+  };
+  const auto is_target = [&](const Expr& part) {
+    return part.op == Op::element && part.id == store.array.value;
+  };
+  Site site{lower_space(builder, store.domain)};
+  store.domain.region = builder.read(site.space.region.variable);
+  const auto store_first = [&](const auto& self, Expr& expr) -> void {
+    if (!contains(expr, is_costly)) return;
+    if (contains(expr, is_target)) {
+      for (Expr& operand : sure_operands(expr)) self(self, operand);
+      return;
+    }
+    const Expr formula = expr;
+    const Expr stored =
+        builder.at_index(builder.materialise("part of a store", site.space,
+                                             lower_value(builder, formula, site), site.guard),
+                         site.space);
+    expr = stored;
+    rewrite(store.value, [&](Expr& part) {
+      if (same(part, formula)) part = stored;
+    });
+  };
+  for (Expr& mask : store.domain.mask) store_first(store_first, mask);
+  site = masked(builder, site, store.domain);
+  for (Expr& subscript : store.subscripts) store_first(store_first, subscript);
+  store_first(store_first, store.value);
+}
+
 }  // namespace
 
 std::vector<int> dimensions_within_own_rows(const tree::Parallel& store) {
@@ -57,16 +97,21 @@ std::optional<PrivateLoop> as_store_to_own_rows(Builder& builder, tree::Parallel
   const ArrayId array(store.array.value);
   if (builder.may_be_sparse.contains(array) || dimensions_within_own_rows(store).empty())
     return std::nullopt;
-  const bool may_read_target = store.adds_by_key;
+  const bool updates = store.adds_by_key;
   if (store.adds_by_key) {
     std::optional<tree::Parallel> plain = term_by_term(builder.program, store);
     if (!plain) return std::nullopt;
     store = std::move(*plain);
   }
-  tree::Block code{{std::move(store), builder.span}};
-  if (tree::any_expr(code, [](const Expr& part) { return part.op == Op::reduce; }))
-    return std::nullopt;
-  return as_private_store(builder, std::move(code), may_read_target);
+  std::optional<PrivateLoop> loop;
+  Block before = builder.collect([&] {
+    store_costly_parts(builder, store);
+    tree::Block code{{std::move(store), builder.span}};
+    if (!tree::any_expr(code, [](const Expr& part) { return part.op == Op::reduce; }))
+      loop = as_private_store(builder, std::move(code), updates);
+  });
+  if (loop) builder.append(std::move(before));
+  return loop;
 }
 
 }  // namespace tessel::lower

@@ -99,21 +99,14 @@ class PrivateLoopLowering {
       return !access.writes && access.element.id == stored->element.id;
     };
     const int least_followed = updates || std::ranges::none_of(accesses_, reads_target) ? 1 : rank_;
-    // Sweeps do better with a large table that is read anywhere: they fetch only what they read.
-    const auto is_looked_up = [&](const Rows& rows) {
-      const Axes& axes = program_.arrays[rows.array].region.axes;
-      double size = 1;
-      for (const Axis axis : axes) size *= double(builder_.known_count(axis).value_or(INT32_MAX));
-      return rows.count_followed() == 0 && size > threshold(16384.0, 4.0);
-    };
     const auto is_sparse = [&](const Rows& rows) {
       return builder_.may_be_sparse.contains(rows.array);
     };
     if (EffectAnalysis(program_).of(one_.code).calls_extern || rank_ == kernel::kMaxRank ||
-        !find_operands(least_followed) || std::ranges::any_of(loop_.operands, is_looked_up) ||
-        std::ranges::any_of(loop_.operands, is_sparse))
+        !find_operands(least_followed) || std::ranges::any_of(loop_.operands, is_sparse))
       return std::nullopt;
     loop_.region = builder_.region(one_.region.value());
+    name_subscripts(one_.code);
     loop_.code = with_borders(builder_, loop_, one_.code);
     loop_.trips = loop_.outer_trips = builder_.hold(as_real(integer(1)));
     loop_.done = builder_.new_variable("", Type::boolean());
@@ -121,6 +114,25 @@ class PrivateLoopLowering {
   }
 
  private:
+  /// Of a lone store. They are computed once, though its checks and its value may name them too.
+  void name_subscripts(tree::Block& code) {
+    if (auto* masked = std::get_if<tree::If>(&code.back().node))
+      return name_subscripts(masked->then);
+    tree::Stmt last = code.back();
+    code.pop_back();
+    auto& store = std::get<tree::Parallel>(last.node);
+    for (Expr& subscript : store.subscripts) {
+      if (subscript.op == Op::variable) continue;
+      const VariableId local = builder_.new_local("", Type::integer());
+      const Expr formula = std::exchange(subscript, builder_.read(local));
+      code.push_back({tree::Declare{local, formula}, last.span});
+      rewrite(store.value, [&](Expr& part) {
+        if (same(part, formula)) part = subscript;
+      });
+    }
+    code.push_back(std::move(last));
+  }
+
   /// Each array that is stored must follow so many of the indices.
   bool find_operands(int least_followed) {
     for (const Access& access : accesses_)

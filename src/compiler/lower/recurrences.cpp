@@ -1,6 +1,5 @@
 #include "compiler/lower/recurrences.h"
 
-#include "base/thresholds.h"
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
 #include "compiler/lower/one_index.h"
@@ -220,60 +219,6 @@ class RecurrenceLowering {
     subscript = form->expr(program_, counters_);
   }
 
-  Expr let(Expr value, tree::Block& code) {
-    const VariableId local = builder_.new_local("", value.type);
-    code.push_back({tree::Declare{local, std::move(value)}, span_});
-    return builder_.read(local);
-  }
-
-  tree::Stmt counting(const Expr& counter, Expr first, Expr end, tree::Block body) const {
-    const Expr range = apply(Op::range, Type::region(1), {std::move(first), std::move(end)});
-    return {tree::Loop{.counter = {{VariableId(counter.id), range}}, .body = std::move(body)},
-            span_};
-  }
-
-  /// Goes through the box in bands of a few rows, and through each band by its diagonals. An
-  /// element waits for the one before it in its row, but not for the others of its diagonal, so
-  /// those fill the processor's pipeline.
-  tree::Stmt through_box(std::span<const Expr> piece, const tree::Block& body) {
-    const auto kBand = threshold<std::int64_t>(8, 3);
-    const auto counter = [&] { return builder_.read(builder_.new_local("", Type::integer())); };
-    const auto extreme = [](Builtin which, Expr one, Expr other) {
-      return builtin(which, Type::integer(), {std::move(one), std::move(other)});
-    };
-    const Expr top = counter(), diagonal = counter(), row = counter();
-    const Expr &height = piece[depth_ - 1], &width = piece[depth_];
-    std::vector<Expr> place;
-    std::generate_n(std::back_inserter(place), depth_ - 2, counter);
-    place.push_back(add(multiply(top, integer(kBand)), row));
-    place.push_back(minus(diagonal, row));
-    const auto value_of_form = [&](int number) {
-      const std::span form = piece.subspan(std::size_t(depth_ + 1) * (number + 1));
-      Expr sum = form[0];
-      for (int d = 0; d < depth_; ++d) sum = add(sum, multiply(form[d + 1], place[d]));
-      return sum;
-    };
-    tree::Block element;
-    for (int l = 0; l < depth_; ++l)
-      element.push_back({tree::Declare{counters_[l], value_of_form(l)}, span_});
-    const Expr turn = let(value_of_form(depth_), element);
-    element.push_back(counting(builder_.read(program_.indices[0]), turn, turn, body));
-
-    tree::Block band;
-    const Expr rows = let(
-        extreme(Builtin::min, integer(kBand), minus(height, multiply(top, integer(kBand)))), band);
-    const Expr next = add(diagonal, integer(1));
-    band.push_back(counting(diagonal, integer(0), add(add(width, rows), integer(-1)),
-                            {counting(row, extreme(Builtin::max, integer(0), minus(next, width)),
-                                      extreme(Builtin::min, rows, next), std::move(element))}));
-    const Expr bands =
-        apply(Op::divide, Type::integer(), {add(height, integer(kBand - 1)), integer(kBand)});
-    tree::Stmt nest = counting(top, integer(0), bands, std::move(band));
-    for (int d = depth_ - 3; d >= 0; --d)
-      nest = counting(place[d], integer(0), piece[d + 1], {std::move(nest)});
-    return nest;
-  }
-
   void write_code() {
     rewrite(body_, [&](Expr& part) {
       if (part.op == Op::element)
@@ -283,19 +228,21 @@ class RecurrenceLowering {
       if (auto* store = std::get_if<tree::Parallel>(&stmt.node))
         for (Expr& subscript : store->subscripts) simplify(subscript);
     });
-    const Expr all = builder_.read(recurrence_.piece);
-    std::vector<Expr> piece;
-    for (std::int64_t i = 0; i < all.type.length; ++i)
-      piece.push_back(
-          let(apply(Op::small_element, Type::integer(), {all, integer(i)}), loop_.code));
     const auto version = [&](const IsTested& is_tested) -> tree::Block {
-      return {through_box(piece, with_borders(builder_, loop_, body_, is_tested))};
+      const Expr once = apply(Op::range, Type::region(1), {integer(0), integer(1)});
+      tree::Loop box{.counter = {{program_.indices[0], once}},
+                     .body = with_borders(builder_, loop_, body_, is_tested)};
+      for (const VariableId counter : counters_)
+        box.prelude.push_back({tree::Declare{counter}, span_});
+      return {{std::move(box), span_}};
     };
-    tree::If versions{equal(piece[0], integer(1)), version([&](const Expr& subscript) {
+    const Expr flag =
+        apply(Op::small_element, Type::integer(), {builder_.read(recurrence_.piece), integer(0)});
+    tree::If versions{equal(flag, integer(1)), version([&](const Expr& subscript) {
                         return form_of(subscript).has_value();
                       }),
                       version([](const Expr&) { return false; })};
-    loop_.code.push_back({std::move(versions), span_});
+    loop_.code = {{std::move(versions), span_}};
   }
 
   Builder& builder_;
