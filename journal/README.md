@@ -102,6 +102,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | Entry | Outcome |
 |---|---|
 | [What is saved, and when](what-is-saved-and-when.md) | A save holds all that is live, inside any calls. Every loop is saved, also by the clock |
+| [Saving a trip that a change may take again](shortcuts.md) | One checkpoint holds two states, and stands for the earlier |
 | [Saving inside long iterations](long-iterations.md) | An iteration is split by reckoned work, where little is live. No clock decides |
 | [Errors and snapshots](errors-and-snapshots.md) | One error, always the same, at no cost in rounds |
 | [Checkpoint speed](checkpoint-speed.md), [the disk](the-disk.md) | What promise 3 must cost. *Partly overturned by fewer bytes a save* |

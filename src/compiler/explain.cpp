@@ -435,7 +435,7 @@ class Explainer {
         [&](const Iteration& s) {
           if (s.marks == Iteration::Marks::outer_trip_start) return;
           if (s.marks == Iteration::Marks::other_trip && s.is_barred)
-            return tell("a long iteration is not saved here, since no tunable could change here");
+            return tell("a long iteration is not split here, since no tunable could change here");
           std::vector<std::string> live;
           for (ArrayId array : s.live) live.push_back(name(array));
           tell(fmt::format("{}a checkpoint here holds the scalars{}{}",

@@ -71,6 +71,12 @@ bool heeds_the_clock(const Progress& progress, const plan::Iteration& step) {
          (step.clock == if_it_costs_no_way_back && (start == 0 || start < progress.iterations));
 }
 
+bool may_take_shortcut(const Progress& progress, const plan::Iteration& step) {
+  using enum plan::Iteration::Marks;
+  return (step.marks == inner_trip || step.marks == other_trip) && progress.iterations > 0 &&
+         !progress.is_inside_a_trip();
+}
+
 bool may_save_by_the_clock(Worker& worker, const plan::Iteration& step) {
   return !worker.plan.externs.empty() || effort_worth_a_save_ns(worker, step) <=
                                              1e9 * double(worker.progress.splits.first_period_s);

@@ -20,6 +20,8 @@ void add_effort(Worker& worker, const plan::Step& step);
 bool split_long_iteration(Worker& worker, const plan::Iteration& step);
 
 bool heeds_the_clock(const Progress& progress, const plan::Iteration& step);
+/// Where the clock is not heeded for the sake of a change, a save that keeps the way back will do.
+bool may_take_shortcut(const Progress& progress, const plan::Iteration& step);
 
 /// Not if more is live than a period's work is worth, since a large history may not even fit in
 /// scratch. That is left to splits, unless extern functions hide the work from those.

@@ -49,6 +49,7 @@ void Executor::run(Meter& meter) try {
   }
   note_save();
   if (!progress.is_inside_a_trip()) make_due_changes();
+  if (progress.point().is_shortcut()) progress.interim = 0;
   const std::size_t end = worker_.plan.steps.size();
   while (progress.next.value < end && !(is_survey_ && progress.iterations > 0)) {
     const plan::StepId step = progress.next;
@@ -98,6 +99,7 @@ void Executor::take_step() {
   if (step.settles_traps) worker_.traps.settle();
   if (worker_.inputs.is_behind() && may_use_files(step)) return_to_files(worker_);
   std::visit([this](const auto& action) { execute(action); }, step.action);
+  has_written_since_save_ |= std::holds_alternative<plan::Write>(step.action);
   if (step.effort && takes_snapshots_) add_effort(worker_, step);
   if (is_survey_) note_storage(worker_);
 }
@@ -191,10 +193,8 @@ void Executor::execute(const plan::Iteration& iteration) {
   if (!progress.pass(marks) && !(may_split && split_long_iteration(worker_, iteration))) {
     if (marks == outer_trip)
       make_due_changes();
-    else if (takes_snapshots_ && heeds_the_clock(progress, iteration) &&
-             kept_[current_].overdue.is_save_overdue(worker_) &&
-             may_save_by_the_clock(worker_, iteration))
-      save_interim(iteration);
+    else if (takes_snapshots_)
+      save_if_overdue(iteration);
     return;
   }
   note_end_of_trip(iteration);
@@ -211,8 +211,30 @@ void Executor::execute(const plan::Iteration& iteration) {
   if (!progress.is_at_a_split()) make_due_changes();
 }
 
+void Executor::save_if_overdue(const plan::Iteration& iteration) {
+  Progress& progress = worker_.progress;
+  std::optional<job::Point> shortcut;
+  if (!heeds_the_clock(progress, iteration)) {
+    if (has_written_since_save_ || !may_take_shortcut(progress, iteration)) return;
+    shortcut = worker_.host.next_shortcut(progress.iterations);
+    if (!shortcut) return;
+  }
+  if (!kept_[current_].overdue.is_save_overdue(worker_) ||
+      !may_save_by_the_clock(worker_, iteration))
+    return;
+  if (!shortcut) return save_interim(iteration);
+  progress.interim = shortcut->interim;
+  save_here(iteration);
+  progress.interim = 0;
+}
+
 void Executor::save_interim(const plan::Iteration& iteration) {
   ++worker_.progress.interim;
+  TESSEL_CHECK(!worker_.progress.point().is_shortcut(), "an interim save cannot be numbered");
+  save_here(iteration);
+}
+
+void Executor::save_here(const plan::Iteration& iteration) {
   move_spectra_back(worker_, iteration);
   worker_.host.save_interim(
       worker_.progress.point(), [this, &iteration] { return begin_save(iteration); },
@@ -221,6 +243,7 @@ void Executor::save_interim(const plan::Iteration& iteration) {
 
 void Executor::execute(const plan::Members& members) {
   worker_.seals.note_members();
+  has_written_since_save_ = true;
   worker_.loops.run_step(members);
   if (worker_.frame.get<bool>(members.done)) make_due_changes();
 }
@@ -235,7 +258,8 @@ void Executor::note_end_of_trip(const plan::Iteration& iteration) {
 
 void Executor::note_save() {
   const Progress& progress = worker_.progress;
-  if (progress.is_inside_a_trip()) note_trip({progress.splits.trip_start});
+  if (progress.is_inside_a_trip() && !progress.point().is_shortcut())
+    note_trip({progress.splits.trip_start});
 }
 
 /// Those that a checkpoint holds are reported again, since the first report may have been lost.
@@ -243,13 +267,10 @@ void Executor::make_due_changes() {
   Progress& progress = worker_.progress;
   if (progress.members_began != 0) return;  // All members see the same values.
   progress.splits.trip_start = progress.iterations;
+  trip_start_ = {progress.iterations, progress.lines};
   note_trip({.has_left_loop = trip_.has_left_loop});
   for (const job::Change& change : worker_.host.changes().subspan(changes_made_)) {
-    // With mixed backups it may first have been made after its place, and a replay must do the
-    // same.
-    if (!change.is_placed || !change.place.is_reached_at({progress.iterations, progress.lines}) ||
-        progress.iterations < change.applied.value_or(0))
-      return;
+    if (!change.is_due_at(*trip_start_)) return;
     job::Changes& made = worker_.changes;
     worker_.frame.tune(worker_.plan, change.values);
     const std::size_t number = changes_made_++;
@@ -268,6 +289,9 @@ job::Snapshot Executor::begin_save(const plan::Iteration& iteration) {
   excused_until_ = now + std::min(kMostExcused, (now - std::exchange(last_save_, now)) / 4);
   if (excused_until_ > now) worker_.team.endpoint().excuse_absences(std::chrono::milliseconds(250));
   job::Snapshot snapshot = take_snapshot(worker_, iteration);
+  snapshot.trip_start = trip_start_;
+  snapshot.changes_made = worker_.changes.size();
+  has_written_since_save_ = false;
   worker_.seals.cover(snapshot, iteration);
   if (worker_.retained) worker_.retained->note_save(worker_);
   return snapshot;

@@ -83,7 +83,9 @@ class Executor {
   /// The other kinds keep nothing from one time to the next.
   void execute(const auto& step) { run_step(worker_, step); }
 
+  void save_if_overdue(const plan::Iteration& iteration);
   void save_interim(const plan::Iteration& iteration);
+  void save_here(const plan::Iteration& iteration);
   job::Snapshot begin_save(const plan::Iteration& iteration);
   /// Whether the current sweep has run together with earlier ones, or now does with later ones.
   bool runs_in_bands(const plan::Band& band);
@@ -101,6 +103,8 @@ class Executor {
   const bool is_survey_ = worker_.job.survey, takes_snapshots_ = worker_.host.takes_snapshots();
   const bool forgets_ = forgets_all();
   std::size_t changes_made_ = 0;
+  std::optional<job::Place> trip_start_;
+  bool has_written_since_save_ = false;  // Or run members, which may have.
   job::LastTrip trip_;
   plan::StepId current_;
   std::optional<plan::StepId> last_in_bands_;       // The sweeps up to there have run already.

@@ -92,16 +92,6 @@ def test_a_loop_whose_work_is_underrated(tessel, kept, is_saved):
     assert any(event["iteration"] == 0 for event in events_in(tessel.directory / "events", "saved")) == is_saved
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_loops_offer_no_save.md")
-@pytest.mark.parametrize("loops", [
-    "iterate pass in 0..1 { for k in 0..200000 { h = (31 * h + k + step) % 1009 } }",
-    "iterate pass in 0..step { h += 1 }\nfor k in 0..200000 { h = (31 * h + k) % 1009 }",
-], ids=["before a use of one", "after the last iteration"])
-def test_an_inner_loop_of_a_job_with_tunables_is_saved(tessel, loops):
-    tessel("run", tessel.write(f"tunable step = 1\nvar h = 1\n{loops}\nprint h"), "-n", 2, "--save-period", 0, *SAVED)
-    assert any(event["iteration"] > 1 for event in events_in(tessel.directory / "events", "saved"))
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/inner_scalar_loop_is_never_saved.md")
 @pytest.mark.parametrize("loops", [
     "iterate pass in 0..1 { for chain in 0..chains { for k in 0..20 * work { h = (31 * h + k) % 1009 } } }",

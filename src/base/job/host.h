@@ -60,6 +60,9 @@ struct Snapshot {
   };
   std::vector<Image> images;
   Passes passes;
+  /// Where a tunable could last change, unless that was before the job resumed; and how many have.
+  std::optional<Place> trip_start;
+  std::size_t changes_made = 0;
   /// If there is one, it is called once the pieces have been copied, and before they can make a
   /// checkpoint. It throws if they may be wrong.
   std::function<void()> confirm;
@@ -168,6 +171,8 @@ class Host {
   /// saved there. The host may block until the save before is complete.
   virtual void save_interim(Point /*point*/, const std::function<Snapshot()>& /*snapshot*/,
                             const std::function<void()>& /*progress*/) {}
+  /// Where it could now make a shortcut (checkpoint/shortcut.h). It is the same on all workers.
+  virtual std::optional<Point> next_shortcut(std::int64_t /*iteration*/) const { return {}; }
   /// Whether a save has waited too long for the end of an iteration. Only rank 0's answer counts.
   virtual bool is_save_overdue() const { return false; }
 

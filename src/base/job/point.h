@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <tuple>
 
 #include "base/errors.h"
 
@@ -15,15 +16,24 @@ namespace tessel::job {
 /// alone. See journal/interim-saves.md.
 struct Point {
   std::int64_t iteration = 0;
-  std::int64_t interim = 0;  // Counts from 1. It is 0 at the iteration's end.
+  /// Counts from 1, and is 0 at the iteration's end. Shortcuts (checkpoint/shortcut.h) count from
+  /// `kFirstShortcut`. They stand for that end, and come before any other interim save.
+  std::int64_t interim = 0;
+  static constexpr std::int64_t kFirstShortcut = 1 << 25;
 
   // NOLINTNEXTLINE(google-explicit-constructor): an iteration stands for its end.
   constexpr Point(std::int64_t iteration = 0, std::int64_t interim = 0)
       : iteration(iteration), interim(interim) {}
 
+  constexpr bool is_shortcut() const { return interim >= kFirstShortcut; }
+  constexpr bool is_inside_a_trip() const { return interim > 0 && !is_shortcut(); }
   /// The first iteration whose end is not before this point.
-  std::int64_t next_end() const { return iteration + (interim > 0 ? 1 : 0); }
-  auto operator<=>(const Point&) const = default;
+  std::int64_t next_end() const { return iteration + (is_inside_a_trip() ? 1 : 0); }
+  bool operator==(const Point&) const = default;
+  constexpr std::strong_ordering operator<=>(const Point& other) const {
+    return std::tuple(iteration, is_inside_a_trip(), interim) <=>
+           std::tuple(other.iteration, other.is_inside_a_trip(), other.interim);
+  }
 
   /// It is stored as one word. That of an iteration's end is the iteration's number.
   std::uint64_t word() const {

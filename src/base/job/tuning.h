@@ -44,6 +44,10 @@ struct Change {
   bool is_placed = false;
   Place place;                          // Until it is placed, the earliest that it may be.
   std::optional<std::int64_t> applied;  // After this iteration.
+  /// With mixed backups it may first have been made after its place, and a replay must do the same.
+  bool is_due_at(const Place& now) const {
+    return is_placed && place.is_reached_at(now) && now.iterations >= applied.value_or(0);
+  }
   bool operator==(const Change&) const = default;
   TESSEL_FIELDS(values, is_placed, place, applied)
 };

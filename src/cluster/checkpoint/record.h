@@ -37,7 +37,10 @@ struct CheckpointId {
   }
   Point point() const { return {iteration, interim}; }
   bool is_start() const { return point() == Point(); }
-  auto operator<=>(const CheckpointId&) const = default;
+  bool operator==(const CheckpointId&) const = default;
+  auto operator<=>(const CheckpointId& other) const {
+    return std::pair(epoch, point()) <=> std::pair(other.epoch, other.point());
+  }
 
   template <class Archive>
   void serialize(Archive& archive) {

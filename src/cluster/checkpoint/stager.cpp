@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "cluster/checkpoint/piece_decoder.h"
 #include "cluster/checkpoint/piece_encoder.h"
+#include "cluster/checkpoint/shortcut.h"
 
 namespace tessel::checkpoint {
 namespace {
@@ -87,16 +88,31 @@ const Stager::Known* Stager::unchanged(int tile, const job::Snapshot::Piece& pie
   const auto found = known_.find({tile, piece.key});
   if (found == known_.end() || found->second.bytes != piece.bytes) return nullptr;
   const Known& known = found->second;
+  if (known.is_passed_over) return nullptr;
   const bool is_same = known.open
                            ? piece.version == piece.kAsLoaded || has_same_bytes(piece, known.open())
                            : known.version == piece.version;
   return is_same ? &known : nullptr;
 }
 
+bool Stager::has_stored(int tile, const job::Snapshot::Piece& piece) const {
+  const Known* same = unchanged(tile, piece);
+  return same != nullptr && !same->parts.empty();
+}
+
 void Stager::stage(Point point, const job::Snapshot& snapshot, Node& node,
                    std::uint64_t allowance) {
-  renew_if_due();
   std::map<Key, Known> now_known;
+  std::vector<Part> base;
+  if (point.is_shortcut()) {
+    for (const auto& [key, known] : known_) {
+      if (is_of_shortcut(key.second)) continue;
+      now_known[key] = known;
+      base.insert(base.end(), known.parts.begin(), known.parts.end());
+    }
+  } else {
+    renew_if_due();
+  }
   std::vector<Offer> offers;
   std::uint64_t most_bytes = 0, most_optional_bytes = 0;
   for (const job::Snapshot::Image& image : snapshot.images) {
@@ -132,6 +148,7 @@ void Stager::stage(Point point, const job::Snapshot& snapshot, Node& node,
       parts = as_kept(std::move(parts));
     }
   }
+  for (const Part& part : base) parcel_.add(part);
   if (snapshot.confirm) snapshot.confirm();
   parcel_.tiles = snapshot.images.size();
   post(node);

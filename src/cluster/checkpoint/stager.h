@@ -45,7 +45,10 @@ class Stager {
   /// Packs, checksums and posts the pieces that have changed. The last checkpoint must have been
   /// saved. Optional pieces are left out if they are more than a few, except for about `allowance`
   /// bytes of those that the last snapshot had too.
+  /// At a shortcut, those of the last ordinary checkpoint stay too.
   void stage(Point point, const job::Snapshot& snapshot, Node& node, std::uint64_t allowance = 0);
+  /// Whether the last checkpoint has that piece, with those bytes.
+  bool has_stored(int tile, const job::Snapshot::Piece& piece) const;
   /// The memory that it may yet need for the optional pieces that it has left out.
   std::uint64_t memory_to_come() const { return std::min(left_out_bytes_, kRingBytes); }
 
@@ -53,6 +56,8 @@ class Stager {
   /// it is not intact, as this does.
   std::vector<job::SavedImage> load(std::shared_ptr<CopyReader> copy,
                                     const CheckpointId& checkpoint, TileRun tiles);
+  /// The worker does not go on from this piece that was loaded.
+  void pass_over(int tile, std::uint64_t key) { known_.at({tile, key}).is_passed_over = true; }
   /// Makes what was loaded a checkpoint of this epoch too, where it lies.
   void stage_loaded(Node& node);
 
@@ -63,6 +68,7 @@ class Stager {
     /// If it was loaded, it has no version, and this reads it.
     std::function<ByteSource()> open;
     std::chrono::steady_clock::time_point stored_at = std::chrono::steady_clock::now();
+    bool is_passed_over = false;
   };
   using Key = std::pair<int, std::uint64_t>;  // A tile, and a piece's key.
   struct Offer {

@@ -12,6 +12,7 @@
 #include "cluster/checkpoint/bulk.h"
 #include "cluster/checkpoint/frozen_copy.h"
 #include "cluster/checkpoint/piece_decoder.h"
+#include "cluster/checkpoint/shortcut.h"
 #include "cluster/checkpoint/store.h"
 #include "cluster/checkpoint/stripes.h"
 #include "cluster/node/mesh.h"
@@ -292,6 +293,7 @@ std::vector<job::SavedImage> SavedCopies::images_of(TileRun tiles) const {
       images.push_back({TileId(tile)});
       for (const auto& parts : checkpoint::by_piece(manifest.parts_of(tile)))
         images.back().pieces.push_back(checkpoint::saved_piece(copy, parts));
+      if (checkpoint.point().is_shortcut()) checkpoint::narrow_to_later_state(images.back());
     }
   }
   return images;

@@ -222,7 +222,8 @@ Json status_of(const fs::path& job_directory) {
     said["partly_saved"] = true;
   if (has_had_nodes(ledger)) {
     const protocol::Witness last = recall_memory(node::JobDirectory(ledger.folder())).witnessed;
-    if (last.iteration == status.saved && last.interim > 0) said["later_saves"] = last.interim;
+    if (last.iteration == status.saved && last.point().is_inside_a_trip())
+      said["later_saves"] = last.interim;
   }
   said.update(activity_of(ledger, status));
   return said;

@@ -141,7 +141,7 @@ void Leader::release(const Report& recorded) {
   const bool is_due = since_announcement_ >= job_.save_period_s * ticks::second;
   clients_.tell_saved({saved_->iteration, roster().epoch.number, record().generation,
                        is_due || last_commit_ ? saved_->interim : 0});
-  if (is_due && saved_->iteration == gate_.saved && saved_->interim > gate_.saved_interim)
+  if (is_due && saved_->iteration == gate_.saved && *saved_ > gate_.saved_point())
     clients_.tell({.kind = Event::Kind::saved, .iteration = saved_->iteration, .is_interim = true});
   clients_.note_released(*saved_);
   if (is_due || saved_->iteration > gate_.saved) since_announcement_ = 0;
@@ -157,6 +157,8 @@ void Leader::release(const Report& recorded) {
   since_retime_.reset();
   order(Release{gate_});
   if (running_) announce_computing();
+  // The trip's end is saved too, so that the files that it writes do not bar the next one's.
+  if (saved_->is_shortcut()) hasten();
 }
 
 /// Once the checkpoint is saved, and every holder has answered.
@@ -190,6 +192,9 @@ void Leader::retime(const Report& held) {
 /// Less is live at the end of an iteration, so the workers get some time to come to one.
 void Leader::urge_if_overdue() {
   if (!since_retime_ || committing_ || stopped_ || at_rest_ || gate_.is_overdue) return;
+  if (saved_ && saved_->is_shortcut() && !stopping_for_ &&
+      since_save_ < job_.save_period_s * ticks::second)
+    return;
   const std::int64_t patience = stopping_for_ ? 0 : job_.save_period_s * ticks::second / 8;
   if (++*since_retime_ < std::max<std::int64_t>(patience, ticks::second)) return;
   gate_.is_overdue = true;

@@ -162,7 +162,7 @@ void run_worker(WorkerStart start) {
     if (!order.cores.empty()) pin_to(order.cores.at(start.index));
     *start.last_line = -1;
     const Rank rank(order.first_rank + start.index);
-    if (follows(order, last))
+    if (follows(order, last) && !order.from.point().is_shortcut())  // That has two states.
       retained.narrow_to(order.from.point(),
                          collectives::Ownership(job.tiles, job.processes).tiles_of(rank));
     else

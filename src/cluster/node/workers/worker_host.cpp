@@ -78,7 +78,37 @@ void WorkerHost::load_checkpoint() {
   copy_ = std::make_shared<checkpoint::OwedCopyReader>(checkpoint::read_copy(order_.copy),
                                                        order_.from, origins);
   images_ = stager_.load(copy_, order_.from, {own.begin, own.end});
+  if (staged_.is_shortcut()) choose_state_of_shortcut();
   if (rank_ == 0) saved_lines_ = unlogged_lines_.take_from(images_->front());
+  if (resumed_at_ == job::Point()) images_.reset();
+}
+
+/// Every tile says the same of a shortcut, so all workers choose alike.
+void WorkerHost::choose_state_of_shortcut() {
+  shortcut_ = checkpoint::shortcut_in(images_->front());
+  const bool goes_on = shortcut_.is_on_the_way(order_.changes);
+  const auto narrow = goes_on ? checkpoint::narrow_to_later_state : checkpoint::narrow_to_base;
+  for (job::SavedImage& image : *images_)
+    for (const std::uint64_t key : narrow(image)) stager_.pass_over(image.tile, key);
+  if (goes_on) return;
+  resumed_at_ = shortcut_.base;
+  shortcut_ = {resumed_at_};
+}
+
+std::optional<job::Point> WorkerHost::next_shortcut(std::int64_t iteration) const {
+  if (!order_.saves) return std::nullopt;
+  const job::Point first(iteration, job::Point::kFirstShortcut);
+  if (first > staged_) return first;
+  if (iteration < staged_.iteration || !staged_.is_shortcut()) return std::nullopt;
+  return job::Point(iteration, staged_.interim + 1);
+}
+
+void WorkerHost::add_shortcut(job::Snapshot& state) {
+  shortcut_.trip_start = state.trip_start.value_or(shortcut_.trip_start);
+  shortcut_.changes_made = state.changes_made;
+  shortcut_.since_base = lines_since(printed_by_snapshot_.at(staged_));
+  shortcut_.since_iteration = lines_since(printed_by_iteration_);
+  checkpoint::make_shortcut(state, shortcut_, stager_);
 }
 
 const JobDirectory& WorkerHost::directory() const {
@@ -150,7 +180,8 @@ void WorkerHost::wrote(const std::vector<job::Output>& writes) {
 }
 
 void WorkerHost::tell_held_writes(job::Point point) const {
-  if (point.interim > 0 && point.iteration < beyond_writes_) tell(says::Holding{{point, writes_}});
+  if (point.is_inside_a_trip() && point.iteration < beyond_writes_)
+    tell(says::Holding{{point, writes_}});
 }
 
 void WorkerHost::lacks(const std::string& path) {
@@ -164,13 +195,15 @@ void WorkerHost::lacks(const std::string& path) {
 void WorkerHost::running(std::int64_t iteration) {
   // Restoring is collective, so every tile has proved intact. Until now an older checkpoint might
   // have been needed, and this overwrites it.
-  if (std::exchange(images_, std::nullopt)) {
+  images_.reset();
+  if (!order_.from.is_start()) {
     copy_->drop_origins();
     stager_.stage_loaded(*this);
     trickle_.note_recovery(Seconds(Clock::now() - born_).count());
   }
   for (const says::Line& line : std::exchange(saved_lines_, {})) print(line.number, line.text);
-  printed_by_snapshot_[staged_] = printed_by_iteration_ = printed_;
+  printed_by_snapshot_[staged_] = lines_since(shortcut_.since_base);
+  printed_by_iteration_ = lines_since(shortcut_.since_iteration);
   expect_crash();
   tell_held_writes(staged_);
   tell(says::Running{});
@@ -181,7 +214,7 @@ void WorkerHost::running(std::int64_t iteration) {
 void WorkerHost::end_iteration(std::int64_t iteration,
                                const std::function<job::Snapshot()>& snapshot,
                                const std::function<void()>& progress) {
-  vitals_.iteration = iteration;
+  vitals_.iteration = std::max(iteration, order_.from.iteration);
   if (board_.is_over()) throw transport::EpochOver();
   if (!order_.saves) return;
   const double now_s = seconds();
@@ -211,6 +244,7 @@ void WorkerHost::post_times(double now_s) {
 
 void WorkerHost::save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,
                               const std::function<void()>& progress) {
+  if (point <= staged_) return;  // On the way from a shortcut's base.
   wait_until([&] { return !is_saving(board_.gate()); }, progress);
   meter_.note_saved(staged_.iteration, seconds(board_.gate_posted()));
   progress_ = progress;
@@ -230,12 +264,16 @@ void WorkerHost::stage(job::Point point, const std::function<job::Snapshot()>& s
   job::Snapshot state = snapshot();
   tell_held_writes(point);
   if (rank_ == 0) unlogged_lines_.add_to(state.images.front(), board_.logged_lines());
+  if (point.is_shortcut())
+    add_shortcut(state);
+  else
+    shortcut_ = {point};
   staging_ = {point.iteration, point.iteration - state.passes.last_end, state.passes.last_length, 0,
               snapshot_s_};
   optional_bytes_ = 0;
   stager_.stage(point, state, *this, trickle_.allowance(snapshot_s_ - seconds(born_)));
   std::erase_if(printed_by_snapshot_, [&](const auto& one) { return one.first < staged_; });
-  printed_by_snapshot_[point] = printed_;
+  printed_by_snapshot_[point] = lines_since(shortcut_.since_base);
   tell_unsaved_lines();
   staged_ = point;
 }
@@ -308,7 +346,7 @@ job::ClosingLines WorkerHost::lines_since(const job::ClosingLines& earlier) cons
 /// An old copy of the job's directory may lack some. Once the keeper has mended that, the epoch
 /// ends.
 void WorkerHost::expect_changes(const job::Changes& made, const std::function<void()>& progress) {
-  const job::Kinship kinship = job::kinship(made, order_.from.iteration, order_.changes);
+  const job::Kinship kinship = job::kinship(made, resumed_at_.iteration, order_.changes);
   if (kinship == job::Kinship::foreign) {
     lacks("the history of the tunables");
     throw files::Changed(

@@ -4,6 +4,7 @@
 
 #include "base/job/host.h"
 #include "cluster/checkpoint/gathering.h"
+#include "cluster/checkpoint/shortcut.h"
 #include "cluster/checkpoint/stager.h"
 #include "cluster/checkpoint/trickle.h"
 #include "cluster/node/delivery.h"
@@ -54,6 +55,7 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   void print(std::int64_t number, const std::string& line) override;
   void save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,
                     const std::function<void()>& progress) override;
+  std::optional<job::Point> next_shortcut(std::int64_t iteration) const override;
   bool is_save_overdue() const override;
   std::optional<job::Point> last_saved() const override;
   void passed_line(std::int64_t number) override { last_line_ = number; }
@@ -79,6 +81,8 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   /// Whether its last snapshot is not yet saved. The gate's plan for the next is then void.
   bool is_saving(const protocol::Gate& gate) const { return staged_ > gate.saved_point(); }
   void stage(job::Point point, const std::function<job::Snapshot()>& snapshot);
+  void choose_state_of_shortcut();
+  void add_shortcut(job::Snapshot& state);
   bool has_room_for(std::uint64_t bytes) override;
   void post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf) override;
   void await_slot(int slot) override;
@@ -100,6 +104,9 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   std::shared_ptr<checkpoint::OwedCopyReader> copy_;
   std::optional<std::vector<job::SavedImage>> images_;
   job::Point staged_;
+  job::Point resumed_at_ = staged_;  // It is earlier if a shortcut's later state has been dropped.
+  /// Its `base` is the last ordinary save. The rest is of the last shortcut, if the job is on that.
+  checkpoint::Shortcut shortcut_{staged_};
   std::int64_t next_line_ = 0;
   /// All that this worker has printed: by now, by the last iteration's end, and by its last
   /// snapshots.
