@@ -20,7 +20,8 @@ Most of a job's memory is such data, and it is the worst place for a flip: an it
 
 ## No save without a check
 Damage reaches a save only by being read: by a statement, or by the save's own copying. So it is enough to check what was read. A sweep lists the box that each operand names (`runtime/reads`), and a dense array is hashed in blocks of 256 kB.
-Any other use of an array counts as a reading of all of it, so a new kind of step is safe without knowing of this. A member checks its copies whenever a result or its state leaves its thread.
+Any other use of an array counts as a reading of all of it, so a new kind of step is safe without knowing of this. 
+A member's thread first checked its copies whenever a result left it. Members that each look up 2,000 elements of a 96 MB table then took 13 to 17 s, for 0.7 with restart points and 1.5 with checkpoints. So it now only lists what it has read of the dense ones, and the thread that saves checks that (`runtime/lent_seals`): 0.8 to 1.3 s, and 2.4 to 2.9 (two runs each, on a busy host). Sparse copies are still checked whole for each batch of members that has read them.
 
 That deleted the unchecked save, the gate's `must_check`, the extra saves before a stop, a swap and a restart, the state `damaged`, and status 74. Two ends are left (`runtime/damage.h`): the job recovers, or, if it has printed since its last check, it stops and names the lines.
 

@@ -65,7 +65,10 @@ Seals::Seals(Worker& worker)
   worker.instances.unseal_by(std::bind_front(&Seals::unseal, this));
 }
 
-Seals::~Seals() { worker_.instances.unseal_by({}); }
+Seals::~Seals() {
+  worker_.instances.unseal_by({});
+  if (lent_ != nullptr) lent_->check(worker_.threads);
+}
 
 bool Seals::is_member() const { return worker_.member_files != nullptr; }
 
@@ -175,6 +178,7 @@ void Seals::verify(Seal& seal) {
 
 void Seals::unseal(Instance& instance) {
   instance.reads.add_all();
+  if (instance.is_copy && lent_ != nullptr) lent_->check(worker_.threads);
   verify(seals_.extract(instance.serial).mapped());
   instance.reads.add_all();
   instance.is_sealed = false;
@@ -186,7 +190,22 @@ std::optional<Seals::Seal> Seals::remove(Instance& instance) {
   return std::move(seals_.extract(instance.serial).mapped());
 }
 
+/// A sparse array's forms come and go without notice, so those cannot be lent.
+void Seals::check_or_lend(LentSeals& lent) {
+  lent_ = &lent;
+  for (auto& [serial, seal] : seals_) {
+    Instance& copy = *seal.instance;
+    if (!copy.is_copy || copy.sparse || !seal.elements || seal.matrix || copy.reads.empty())
+      continue;
+    lent.lend(*copy.dense, *seal.elements, copy.reads,
+              quoted(worker_.plan.arrays[copy.declared_as]));
+    copy.reads.clear();
+  }
+  check_reads();
+}
+
 void Seals::check_reads() {
+  if (auto damaged = worker_.loops.check_lent_seals()) broken_ = {std::move(*damaged)};
   for (auto& [serial, seal] : seals_) {
     verify(seal);
     complete(seal);

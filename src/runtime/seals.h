@@ -25,6 +25,7 @@
 #include "runtime/damage.h"
 #include "runtime/hashed_blocks.h"
 #include "runtime/instances.h"
+#include "runtime/lent_seals.h"
 
 namespace tessel::runtime {
 
@@ -82,6 +83,8 @@ class Seals {
   /// In a member's own worker, whose copies of outer arrays outlast it.
   void begin_member();
   void end_member() { tick(); }
+  /// Before anything that may be saved leaves its thread. `lent` must outlast this.
+  void check_or_lend(LentSeals& lent);
   /// In the worker that runs an `each`.
   void note_members();
 
@@ -143,6 +146,7 @@ class Seals {
   std::vector<History> histories_;       // By ArrayId.
   std::map<std::uint64_t, Seal> seals_;  // By serial.
   std::optional<BrokenSeal> broken_;
+  LentSeals* lent_ = nullptr;
   Unchecked unchecked_;
   bool awaits_members_ = false, may_be_checking_ = false, has_new_seals_ = false;
   Clock::time_point checked_at_ = Clock::now();

@@ -242,6 +242,16 @@ each k in 0..400 {
 """
 
 
+def test_no_save_holds_what_a_member_made_of_a_damaged_copy(tessel):
+    """Saves lie between the flip and the crash."""
+    trial = Trial(tessel, MEMBERS.replace("m += b", "assert crash(k, when + 95) == 0\n  m += b"), marks=[499, 500])
+    for name in "once", "crashes":
+        tessel.write("", name)
+    trial.run(*MACHINES)
+    assert trial.outputs() == trial.outputs("right")
+    assert "`b` was damaged" in events_in(tessel.directory / "events", "failed")[0]["what"]
+
+
 def test_the_copies_that_members_read_are_checked(tessel):
     trial = Trial(tessel, MEMBERS, marks=[499, 500])  # Only a whole copy has these side by side.
     assert "`b` was damaged" in trial.run(status=75).stderr

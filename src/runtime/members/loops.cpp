@@ -21,7 +21,7 @@ struct Loops::Parts {
     const int tiles = step.tiles ? int(worker.frame.get<std::int64_t>(*step.tiles)) : 1;
     if (const auto old = bodies.find(step.body);
         old != bodies.end() && old->second.teams.tiles() != tiles)
-      bodies.erase(old);
+      bodies.extract(old).mapped().runner.check_seals();
     return bodies.try_emplace(step.body, worker, step.body, Teams(tiles, worker.team.size()))
         .first->second;
   }
@@ -61,6 +61,12 @@ void Loops::run_step(const plan::Members& step) {
 
 void Loops::check_seals() {
   for (auto& [number, body] : parts_->bodies) body.runner.check_seals();
+}
+
+std::optional<std::string> Loops::check_lent_seals() {
+  for (auto& [number, body] : parts_->bodies)
+    if (auto damaged = body.runner.lent_seals().check(worker_.threads)) return damaged;
+  return std::nullopt;
 }
 
 std::int64_t Loops::leeway() const { return parts_->loop ? parts_->loop->leeway() : 0; }

@@ -32,6 +32,8 @@ class Loops {
 
   /// Of the copies that members keep from one run of a loop to the next. None may be under way.
   void check_seals();
+  /// At any time. Returns the name of a copy that is damaged, if any is.
+  std::optional<std::string> check_lent_seals();
 
   /// Adds the loop that is under way, if any. Sends nothing.
   void add_to(job::Snapshot& snapshot);

@@ -306,7 +306,8 @@ bool MemberJob::end_member() {
 
 /// What leaves this thread may go into the next save.
 void MemberJob::check_before_a_save() {
-  if (setting_.takes_snapshots && engine_ && !failure_) engine_->worker.seals.check_reads();
+  if (setting_.takes_snapshots && engine_ && !failure_)
+    engine_->worker.seals.check_or_lend(*setting_.lent_seals);
 }
 
 void MemberJob::hand_over(bool ends_task) {

@@ -45,6 +45,7 @@ class MemberJob final : job::Host {
     std::string machine;
     int workers_on_machine = 1;
     const files::Lender* lender = nullptr;  // The worker's, which it uses while its members run.
+    std::shared_ptr<LentSeals> lent_seals = std::make_shared<LentSeals>();
   };
   struct Handlers {
     std::function<void(Finished)> on_finished;

@@ -132,6 +132,7 @@ struct Runner::Desk {
 Runner::Runner(Worker& worker, std::uint32_t body, Teams teams)
     : tunnel_(tunnel_to_team(worker.team.endpoint(), teams)), desk_(std::make_shared<Desk>()) {
   desk_->setting = MemberJob::setting_for(worker, body, teams);
+  lent_seals_ = desk_->setting.lent_seals;
   job::Whereabouts* const whereabouts = worker.host.whereabouts();
   desk_->places = whereabouts != nullptr ? whereabouts->member_threads : inner_places;
   desk_->mouth = tunnel_.open();

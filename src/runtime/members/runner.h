@@ -28,6 +28,7 @@ class Runner {
   std::vector<News> take_news();
   /// Checks what the members have left, on the calling thread, unless one is still running.
   void check_seals();
+  LentSeals& lent_seals() { return *lent_seals_; }
   /// Between the thread and its team on other machines. Returns whether there were any.
   bool carry_messages() { return tunnel_.advance(); }
 
@@ -39,6 +40,7 @@ class Runner {
 
   transport::Tunnel tunnel_;
   std::shared_ptr<Desk> desk_;
+  std::shared_ptr<LentSeals> lent_seals_;
   std::thread thread_;  // Started by the first task.
 };
 
