@@ -39,14 +39,14 @@ class Splitter {
         effects_(program) {}
 
   std::vector<Nest> run() {
-    std::size_t vector_work = 0;
     for (Instruction instruction : nest_.per_index) {
-      for (Expr* value : values_of(instruction)) {
-        isolate_scalar_parts(*value, instruction.mask);
-        vector_work += is_scalar(*value) ? 0 : work_of(*value);
-      }
+      for (Expr* value : values_of(instruction)) isolate_scalar_parts(*value, instruction.mask);
       code_.push_back(std::move(instruction));
     }
+    std::size_t vector_work = 0;
+    for (Instruction& instruction : code_)
+      for (const Expr* value : values_of(instruction))
+        vector_work += is_scalar(*value) ? 0 : work_of(*value);
     sink_stores();
     cut(vector_work >= kLeastVectorWork);
     if (parts_.size() > kMostParts) cut(/*around_scalars=*/false);
@@ -77,7 +77,8 @@ class Splitter {
     if (divides_ints(expr)) return true;
     if (expr.op != Op::call) return expr.op == Op::extern_call;
     const ir::Effects& callee = effects_.of(tree::FunctionId(expr.id));
-    return callee.has_open_loop || callee.calls_extern || ir::can_loop_in_lanes(program_, expr) ||
+    return !ir::is_small(expr.type) || callee.has_open_loop || callee.calls_extern ||
+           ir::can_loop_in_lanes(program_, expr) ||
            ir::contains(program_.source.functions[tree::FunctionId(expr.id)].body, divides_ints);
   }
   bool is_scalar(const Expr& expr) {

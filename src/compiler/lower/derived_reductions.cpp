@@ -49,16 +49,14 @@ void unify_if_sum(tree::Program& program, Expr& expr) {
 /// Replaces parts of `accumulate` by new inputs.
 class InputFinder {
  public:
-  InputFinder(Builder& builder, const Reduction& use, const std::vector<Expr>& inputs)
-      : builder_(builder),
-        steps(builder.program.source.reductions[use.declaration]),
-        values(inputs) {
+  /// `settings` are the values of the step's parameters.
+  InputFinder(Builder& builder, tree::Reduction given, const std::vector<Expr>& settings,
+              const std::vector<Expr>& inputs, const std::set<VariableId>& globals)
+      : builder_(builder), steps(std::move(given)), values(inputs) {
     for (std::size_t i = 0; i < inputs.size(); ++i) known_[steps.inputs[i]] = inputs[i];
-    for (std::size_t i = 0; i < use.parameters.size(); ++i)
-      known_[steps.parameters[i]] = builder.read(use.parameters[i]);
-    EffectAnalysis effects(builder.program);
-    for (VariableId global : effects.of(use.declaration).variables.read)
-      known_[global] = builder.read(global);
+    for (std::size_t i = 0; i < settings.size(); ++i) known_[steps.parameters[i]] = settings[i];
+    for (VariableId global : globals) known_[global] = builder.read(global);
+    std::erase_if(known_, [&](const auto& one) { return is_assigned(one.first); });
   }
 
   /// What is under a test of the state is seldom needed, so it stays there.
@@ -224,7 +222,10 @@ std::size_t element_bytes(const Builder& builder, const tree::Reduce& reduce) {
 }
 
 void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& inputs) {
-  InputFinder finder(builder, use, inputs);
+  std::vector<Expr> settings;
+  for (const VariableId parameter : use.parameters) settings.push_back(builder.read(parameter));
+  InputFinder finder(builder, builder.program.source.reductions[use.declaration], settings, inputs,
+                     EffectAnalysis(builder.program).of(use.declaration).variables.read);
   tree::Reduction& steps = finder.steps;
   finder.search(steps.accumulate);
   if (finder.values.size() == inputs.size()) return;
@@ -240,6 +241,34 @@ void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& 
   }
   inputs = std::move(finder.values);
   redeclare(builder, use, std::move(steps));
+}
+
+void move_work_into_arguments(Builder& builder, Expr& call) {
+  tree::Program& source = builder.program.source;
+  const tree::FunctionId id(call.id);
+  EffectAnalysis effects(builder.program);
+  if (is_small(call.type) || !source.functions[id].tables.empty() || is_recursive(source, id) ||
+      std::ranges::any_of(call.operands,
+                          [&](const Expr& one) { return effects.of(one).may_do_harm(); }))
+    return;
+  tree::Function function = source.functions[id];
+  tree::Reduction step{.accumulate = function.body};
+  std::vector<Expr> small;
+  for (std::size_t i = 0; i < call.operands.size(); ++i) {
+    if (!is_small(call.operands[i].type)) continue;
+    step.inputs.push_back(function.parameters[i]);
+    small.push_back(call.operands[i]);
+  }
+  if (small.size() == call.operands.size()) return;  // It updates nothing.
+  InputFinder finder(builder, std::move(step), {}, small, effects.of(id).variables.read);
+  finder.search(finder.steps.accumulate);
+  if (finder.values.size() == small.size()) return;
+  function.body = std::move(finder.steps.accumulate);
+  for (std::size_t i = small.size(); i < finder.values.size(); ++i) {
+    function.parameters.push_back(finder.steps.inputs[i]);
+    call.operands.push_back(std::move(finder.values[i]));
+  }
+  call.id = source.functions.add(std::move(function)).value;
 }
 
 void put_constants_in_step(Builder& builder, Reduction& use, std::vector<Expr>& inputs) {

@@ -30,6 +30,9 @@ void unify_sums(tree::Program& program);
 /// vectors.
 void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& inputs);
 
+/// The same for a call that updates a large value, such as a kept state. Its operands are lowered.
+void move_work_into_arguments(Builder& builder, Expr& call);
+
 /// An input that is a literal, as in `count[R per key](true)`, needs no column.
 void put_constants_in_step(Builder& builder, Reduction& use, std::vector<Expr>& inputs);
 

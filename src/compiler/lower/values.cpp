@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compiler/ir/effects.h"
+#include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/hazards.h"
 
 namespace tessel::lower {
@@ -79,6 +80,7 @@ Expr lower_value(Builder& builder, Expr expr, const Site& site) {
   for (Expr& operand : expr.operands) operand = lower_value(builder, std::move(operand), site);
   if (std::ranges::any_of(expr.operands, tree::is_table))
     return lower_tables(builder, std::move(expr), site);
+  if (expr.op == Op::call && !site.is_scalar()) move_work_into_arguments(builder, expr);
   if (expr.op != Op::element) return expr;
   return site.is_scalar() ? lower_single_element(builder, std::move(expr))
                           : lower_element(builder, std::move(expr), site);
