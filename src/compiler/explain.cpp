@@ -231,6 +231,19 @@ class Explainer {
                                               : ""),
           1);
     }
+    for (const ArrayId array : sweep.fleeting)
+      say(span,
+          "(" + name(array) +
+              " passes between stages in a window, if it would not stay in cache whole)",
+          1);
+    std::string replayed;
+    for (const ArrayId array : sweep.replayed)
+      replayed += (replayed.empty() ? "" : ", ") + name(array);
+    if (!replayed.empty())
+      say(span,
+          "(where memory is the limit, some trips leave " + replayed +
+              " for the next to compute again)",
+          1);
     for (const std::string& need : needs_of(sweep)) say(span, "(" + need + ")", 1);
   }
 

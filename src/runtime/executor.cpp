@@ -70,6 +70,7 @@ void Executor::run(Meter& meter) try {
     if (timed) meter.end_step(step);
     if (progress.iterations > iterations) meter.end_iteration();
   }
+  catch_up();
   worker_.traps.check_now();
 } catch (const BrokenSeal& broken) {
   worker_.seals.report(broken);
@@ -96,6 +97,7 @@ void Executor::take_step() {
   const plan::Step& step = worker_.plan.steps[current_];
   if (is_survey_ && is_left_out_of_survey(step)) return;
   worker_.team.endpoint().check_lockstep([this] { return describe_common_state(); });
+  if (!lagging_.empty()) catch_up(&step);
   if (step.settles_traps) worker_.traps.settle();
   if (worker_.inputs.is_behind() && may_use_files(step)) return_to_files(worker_);
   std::visit([this](const auto& action) { execute(action); }, step.action);
@@ -104,8 +106,17 @@ void Executor::take_step() {
   if (is_survey_) note_storage(worker_);
 }
 
+void Executor::catch_up(const plan::Step* next) {
+  std::erase_if(lagging_, [&](Sweeper* sweeper) {
+    if (next != nullptr && sweeper->replay().can_lag_past(*next)) return false;
+    sweeper->catch_up();
+    return true;
+  });
+}
+
 /// Drops all that only spares work, but for what is under way before the `next` step.
 void Executor::forget(const plan::Step& next) {
+  catch_up();
   if (traversed_.empty())
     for (Kept& kept : kept_) kept = {};
   if (!std::holds_alternative<plan::StartHalo>(next.action) &&
@@ -284,6 +295,7 @@ void Executor::make_due_changes() {
 job::Snapshot Executor::begin_save(const plan::Iteration& iteration) {
   constexpr std::int64_t kMostExcused = 8;
   worker_.traps.settle_for_save();  // Or this checkpoint would replace the last good one.
+  catch_up();
   note_save();
   const std::int64_t now = worker_.progress.iterations;
   excused_until_ = now + std::min(kMostExcused, (now - std::exchange(last_save_, now)) / 4);
@@ -374,6 +386,8 @@ void Executor::execute(const plan::Sweep& sweep) {
   }
   std::unique_ptr<Sweeper>& sweeper = kept_[current_].sweeper;
   if (!sweeper) sweeper = std::make_unique<Sweeper>(worker_, sweep);
+  if (!sweep.replayed.empty() && std::ranges::count(lagging_, sweeper.get()) == 0)
+    lagging_.push_back(sweeper.get());
   // The products that it has fed can then travel at the same time as the halo.
   sweeper->run([this] {
     const plan::StepId own = current_;

@@ -50,6 +50,8 @@ class Executor {
 
   void take_step();
   void forget(const plan::Step& next);
+  /// Of the sweeps that lag (replay.h): those that must before that step, or else all.
+  void catch_up(const plan::Step* next = nullptr);
   void execute(const plan::Scalars& scalars);
   void execute(const plan::Jump& jump);
   void execute(const plan::Call& call);
@@ -111,7 +113,8 @@ class Executor {
   std::int64_t last_save_ = 0, excused_until_ = 0;  // Iterations.
   IdVector<plan::StepId, Kept> kept_;
   std::map<plan::ReductionId, plan::StepId> traversed_;  // Those that wait for their Deliver.
-  std::vector<SharedInstance> delayed_halos_;            // Until the next round has started.
+  std::vector<Sweeper*> lagging_;
+  std::vector<SharedInstance> delayed_halos_;  // Until the next round has started.
 };
 
 }  // namespace tessel::runtime

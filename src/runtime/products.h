@@ -57,6 +57,7 @@ class Products {
   BoundProduct& begin_feed(plan::ProductId id, const dense::Layout& layout, sparse::Last last);
   BoundProduct& begin_emit(plan::ProductId id, const dense::Layout& layout);
   void multiply(plan::ProductId id);
+  BoundProduct& multiplied(plan::ProductId id) { return *current_[id].multiplied; }
 
   /// Of the latest operator made from each array.
   const std::map<plan::ArrayId, std::string>& descriptions() const { return descriptions_; }

@@ -20,15 +20,6 @@ const std::int64_t kMostCached = threshold<std::int64_t>(32768, 8);
 
 std::size_t whole_lines(std::size_t bytes) { return (bytes + 63) / 64 * 64; }
 
-Box box_of(const kernel::Block& block, int rank) {
-  Box box{rank};
-  for (int d = 0; d < rank; ++d) {
-    box.low[d] = block.low[d];
-    box.high[d] = block.high[d];
-  }
-  return box;
-}
-
 /// Those of the block that its taker, if it has one, leaves.
 reductions::Elements elements_of(const plan::Sweep& sweep,
                                  const std::vector<plan::ColumnId>& inputs, Workspace& workspace,
@@ -40,20 +31,6 @@ reductions::Elements elements_of(const plan::Sweep& sweep,
 }
 
 void decline(const kernel::Context*, kernel::Taker*, std::int64_t) {}
-
-/// Moves a block of `tile` ahead, within `box`. Those at the tile's edges stretch to the box's, so
-/// that together they cover it. Returns whether anything is left.
-bool skew_block(const kernel::Block& block, const Box& tile, const plan::Offsets& ahead,
-                const Box& box, kernel::Block& moved) {
-  for (int d = 0; d < tile.rank; ++d) {
-    moved.low[d] =
-        block.low[d] == tile.low[d] ? box.low[d] : std::max(box.low[d], block.low[d] + ahead[d]);
-    moved.high[d] = block.high[d] == tile.high[d] ? box.high[d]
-                                                  : std::min(box.high[d], block.high[d] + ahead[d]);
-    if (moved.high[d] <= moved.low[d]) return false;
-  }
-  return true;
-}
 
 }  // namespace
 
@@ -83,6 +60,9 @@ Stages::Stages(Worker& worker, const plan::Sweep& sweep, BlockChooser chooser)
     stage.end_lanes = in_lanes_.size();
     stages_.push_back(stage);
   }
+  if (!sweep.replayed.empty() || !sweep.fleeting.empty())
+    for (std::size_t i = 0; i < worker.workspaces.size(); ++i)
+      sliders_.push_back(std::make_unique<Slider>(worker, sweep));
 }
 
 void Stages::add(const plan::Action& planned, Stage& stage) {
@@ -105,10 +85,35 @@ void Stages::add(const plan::Action& planned, Stage& stage) {
   if (!action.kernel && !std::holds_alternative<plan::Emit>(planned)) stage.in_any_order = false;
 }
 
-void Stages::run(const Binding& binding, const AfterBlock& after_block) {
-  begin(binding);
+std::size_t Stages::threads_for(const Binding& binding) const {
   const bool is_shared = binding.slabs() > 1 && binding.elements() >= kLeastForThreads;
-  workspaces_used_ = is_shared ? worker_.workspaces.size() : 1;
+  return is_shared ? worker_.workspaces.size() : 1;
+}
+
+bool Stages::can_slide(const Binding& binding) const {
+  return !chooser_ && !binding.expands() && binding.shares().size() >= threads_for(binding);
+}
+
+Slider& Stages::slider_of(const Workspace& workspace) const {
+  return *sliders_[&workspace - worker_.workspaces.data()];
+}
+
+void Stages::replay(const Binding& binding, const Slide& slide) {
+  worker_.threads.run(std::ssize(binding.shares()), [&](int thread, std::int64_t i) {
+    const Binding::Share& share = binding.shares()[i];
+    Workspace& workspace = worker_.workspaces[thread];
+    lay_out(workspace, binding);
+    for (std::int64_t number = 0; number < share.blocks.count(); ++number) {
+      slider_of(workspace).before_block(slide, binding, share, number, workspace);
+      slider_of(workspace).after_block(number);
+    }
+  });
+}
+
+void Stages::run(const Binding& binding, const AfterBlock& after_block, const Slide* slide) {
+  slide_ = slide;
+  begin(binding);
+  workspaces_used_ = threads_for(binding);
   for (std::size_t i = 0; i < workspaces_used_; ++i) lay_out(worker_.workspaces[i], binding);
   if (appender_ && appender_->is_hopeless()) return;
   if (appender_ && appender_->support()) return run_supported(binding);
@@ -121,6 +126,7 @@ void Stages::run(const Binding& binding, const AfterBlock& after_block) {
     for (const Stage& stage : stages_)
       if (stage.runs) run_together(binding, {&stage, 1});
   }
+  slide_ = nullptr;
   append_slabs(binding);
 }
 
@@ -203,7 +209,8 @@ void Stages::lay_out(Workspace& workspace, const Binding& binding) const {
 }
 
 /// Stages with a `when` touch only their own block's elements, so they bind no order.
-bool Stages::in_any_order(Pass pass) {
+bool Stages::in_any_order(Pass pass) const {
+  if (slide_) return false;
   if (pass.size() == 1) return pass[0].in_any_order;
   return std::ranges::count_if(pass, [](const Stage& stage) { return !stage.when; }) <= 1 &&
          std::ranges::all_of(
@@ -303,10 +310,12 @@ void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
                       .lanes = workspace.lanes.data(),
                       .is_cached = binding.elements() <= kMostCached};
   kernel::Block moved = block;
+  const bool meets_memory = !slide_ || (slide_->nesting == 0 && slide_->replays.empty());
   const std::int64_t end = share.blocks.first_of_slab(slab + 1);
   for (std::int64_t number = share.blocks.first_of_slab(slab); number < end; ++number) {
     share.blocks.get_bounds(number, block.low, block.high);
-    if (lead_ && !block.is_cached && number + 1 < share.blocks.count()) {
+    if (slide_) slider_of(workspace).before_block(*slide_, binding, share, number, workspace);
+    if (meets_memory && lead_ && !block.is_cached && number + 1 < share.blocks.count()) {
       share.blocks.get_bounds(number + 1, moved.low, moved.high);
       for (int d = 0; d < sweep_.rank; ++d)
         block.to_lead[d] = moved.to_lead[d] = moved.low[d] + (*lead_)[d] - block.low[d];
@@ -321,7 +330,8 @@ void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
       else if (skew_block(block, share.blocks.box(), pass[i].skew.ahead, workspace.boxes[i], moved))
         run_actions(workspace, binding, pass[i], share.tile, number, moved);
     }
-    if (after_block) after_block(share, number + 1);
+    const std::int64_t stored = slide_ ? slider_of(workspace).after_block(number) : 1;
+    for (std::int64_t i = stored; after_block && i-- > 0;) after_block(share, number + 1 - i);
   }
   close_lanes(workspace, pass, slab_states_.data() + (share.first_slab + slab) * slab_state_bytes_);
 }
@@ -388,13 +398,20 @@ void Stages::find_takers(Workspace& workspace, const Stage& stage, TileId tile,
 void Stages::run_actions(Workspace& workspace, const Binding& binding, const Stage& stage,
                          TileId tile, std::int64_t number, kernel::Block& block) const {
   if (binding.expands()) binding.expand(workspace, tile, &stage - stages_.data(), block);
+  const auto stage_number = std::uint32_t(&stage - stages_.data());
+  Windows* const windows =
+      slide_ && !slide_->windowed.empty() ? &slider_of(workspace).windows() : nullptr;
+  if (windows) block.operands = windows->views_at(stage_number, block.low[0]);
   if (stage.takers > 0) find_takers(workspace, stage, tile, block);
   for (std::size_t i = stage.first_action; i < stage.end_action; ++i)
     if (actions_[i].feeder) actions_[i].feeder->clear(block);
   for (std::size_t i = stage.first_action; i < stage.end_action; ++i) {
     const Action& action = actions_[i];
     workspace.run(workspace.first_trap && workspace.first_trap.stage < std::int64_t(i), [&] {
-      if (action.kernel)
+      if (action.kernel && windows)
+        windows->run(action.kernel, workspace.context, stage_number, block,
+                     bounds_of(block, sweep_.rank));
+      else if (action.kernel)
         action.kernel(&workspace.context, &block);
       else
         run_action(workspace, action, tile, number, block);
@@ -406,7 +423,7 @@ void Stages::run_actions(Workspace& workspace, const Binding& binding, const Sta
 void Stages::run_action(Workspace& workspace, const Action& action, TileId tile,
                         std::int64_t number, const kernel::Block& block) const {
   const int own_tile = tile - worker_.team.own_tiles().begin;
-  const Box box = box_of(block, sweep_.rank);
+  const Box box = bounds_of(block, sweep_.rank);
   std::int64_t taken = 0;
   if (action.reducer) {
     kernel::Taker& taker = block.takers[action.taker];

@@ -7,6 +7,7 @@
 #include "runtime/appender.h"
 #include "runtime/binding.h"
 #include "runtime/feeder.h"
+#include "runtime/slider.h"
 
 namespace tessel::runtime {
 
@@ -29,7 +30,12 @@ class Stages {
 
   Stages(Worker& worker, const plan::Sweep& sweep, BlockChooser chooser = {});
 
-  void run(const Binding& binding, const AfterBlock& after_block = {});
+  void run(const Binding& binding, const AfterBlock& after_block = {},
+           const Slide* slide = nullptr);
+  /// A slide needs one thread to take each tile's blocks in order.
+  bool can_slide(const Binding& binding) const;
+  /// Makes only the slide's replays.
+  void replay(const Binding& binding, const Slide& slide);
   void finish_seams(const Binding& binding, std::uint32_t stage);
   void end();
 
@@ -100,7 +106,9 @@ class Stages {
   /// All that the stage runs on during the pass.
   static dense::Box box_for(const Stage& stage, const Binding& binding,
                             const Binding::Share& share);
-  static bool in_any_order(Pass pass);
+  bool in_any_order(Pass pass) const;
+  std::size_t threads_for(const Binding& binding) const;
+  Slider& slider_of(const Workspace& workspace) const;
 
   Worker& worker_;
   const plan::Sweep& sweep_;
@@ -110,6 +118,8 @@ class Stages {
   std::vector<Action> actions_;
   std::vector<InLanes> in_lanes_;
   std::unique_ptr<Appender> appender_;
+  const Slide* slide_ = nullptr;                  // During a pass.
+  std::vector<std::unique_ptr<Slider>> sliders_;  // By thread.
   std::size_t slab_state_bytes_ = 0;
   Buffer slab_states_;
   std::size_t workspaces_used_ = 1;

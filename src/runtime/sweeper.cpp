@@ -34,14 +34,19 @@ Sweeper::Sweeper(Worker& worker, const plan::Sweep& sweep, Stages::BlockChooser 
 
 void Sweeper::run(const std::function<void()>& meanwhile) {
   const auto run_stages = [&](const Binding& binding) {
-    if (!meanwhile || !early_halos_.begin(binding, arrays_)) return stages_.run(binding);
-    stages_.run(binding, [&](const Binding::Share& share, std::int64_t blocks) {
-      early_halos_.advance(binding, share, blocks);
-    });
+    Stages::AfterBlock send;
+    if (meanwhile && early_halos_.begin(binding, arrays_))
+      send = [&](const Binding::Share& share, std::int64_t blocks) {
+        early_halos_.advance(binding, share, blocks);
+      };
+    stages_.run(binding, send, replay_.begin(binding, arrays_, stages_.can_slide(binding)));
+    replay_.end();
   };
   run_instead(run_stages, meanwhile);
   early_halos_.end();
 }
+
+void Sweeper::catch_up() { replay_.catch_up(std::bind_front(&Stages::replay, &stages_)); }
 
 void Sweeper::run_instead(const std::function<void(const Binding&)>& work,
                           const std::function<void()>& meanwhile) {

@@ -6,6 +6,7 @@
 
 #include "runtime/binding.h"
 #include "runtime/early_halos.h"
+#include "runtime/replay.h"
 #include "runtime/stages.h"
 
 namespace tessel::runtime {
@@ -24,6 +25,10 @@ class Sweeper {
                    const std::function<void()>& meanwhile = {});
   Stages& stages() { return stages_; }
 
+  const Replay& replay() const { return replay_; }
+  /// Makes the stores that `run` has left for its next time. Collective.
+  void catch_up();
+
  private:
   void find_arrays();
   /// For the seals.
@@ -36,6 +41,7 @@ class Sweeper {
   Worker& worker_;
   const plan::Sweep& sweep_;
   Stages stages_;
+  Replay replay_{worker_, sweep_};
   EarlyHalos early_halos_{worker_, sweep_};
   std::vector<plan::ArrayId> names_;  // Of the operands, then of the anchor.
   std::vector<Instance*> arrays_;

@@ -5,6 +5,7 @@
 #include "compiler/emit/line_loops.h"
 #include "compiler/emit/loop_nest.h"
 #include "compiler/emit/support.h"
+#include "compiler/ir/expressions.h"
 #include "compiler/ir/walk.h"
 #include "compiler/loops/feeds.h"
 #include "compiler/loops/loops.h"
@@ -25,9 +26,28 @@ void name_fed_operands(const Program& program, const Region& region, std::span<c
   }
 }
 
+/// What makes a stage's stores again, without its reductions and feeds. It adds to the `columns`.
+std::vector<plan::Action> write_stores(Writer& writer, const Sweep& sweep,
+                                       std::span<const Task> tasks, const Operands& operands,
+                                       IdVector<plan::ColumnId, Type>& columns) {
+  Sweep stores{.region = sweep.region, .skews = sweep.skews};
+  std::ranges::copy_if(tasks, std::back_inserter(stores.tasks), target_of);
+  const auto is_replayed = [&](const Task& task) {
+    return sweep.replayed.contains(array_of(*target_of(task)));
+  };
+  if (std::ranges::none_of(stores.tasks, is_replayed)) return {};
+  const loops::Pipeline pipeline = loops::pipeline_for(writer.program, stores, columns);
+  columns = pipeline.columns;
+  std::vector<plan::Action> actions = pipeline.stages[0].before;
+  for (const loops::Nest& nest : pipeline.stages[0].nests)
+    actions.emplace_back(
+        plan::Compute{write_loop_nest(writer, sweep.region, operands, pipeline, nest)});
+  return actions;
+}
+
 void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
   const loops::Pipeline pipeline = loops::pipeline_for(writer.program, sweep);
-  for (const Type& column : pipeline.columns) out.columns.add(size_of(column));
+  IdVector<plan::ColumnId, Type> columns = pipeline.columns;
 
   auto stage = pipeline.stages.begin();
   for (const std::span<const Task> tasks : stages_of(sweep)) {
@@ -50,8 +70,14 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
       if (append->if_few) action.if_few = writer.slot(*append->if_few);
       action.support = support_of(writer, operands, sweep.region.rank(), *append);
     }
+    written.stores = write_stores(writer, sweep, tasks, operands, columns);
     out.stages.push_back(std::move(written));
   }
+  for (const Type& column : columns) out.columns.add(size_of(column));
+  for (const plan::Stage& written : out.stages)
+    for (const plan::Action& action : written.actions)
+      if (const auto* feed = std::get_if<plan::Feed>(&action); feed && feed->doubt)
+        out.columns[*feed->doubt] = 0;  // It has one byte for all positions.
 }
 
 }  // namespace
@@ -60,7 +86,9 @@ plan::Sweep write_sweep(Writer& writer, const Sweep& sweep) {
   plan::Sweep out{.region = writer.slot(sweep.region.variable),
                   .rank = sweep.region.rank(),
                   .sharing = sweep.sharing,
-                  .ordered = sweep.ordered};
+                  .ordered = sweep.ordered,
+                  .replayed = {sweep.replayed.begin(), sweep.replayed.end()},
+                  .fleeting = {sweep.fleeting.begin(), sweep.fleeting.end()}};
   if (std::holds_alternative<Lines>(sweep.tasks[0].work))
     write_lines(writer, sweep, out);
   else

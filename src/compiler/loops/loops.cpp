@@ -29,8 +29,9 @@ unsigned dimensions_visited(const ir::Sweep& sweep) {
 
 }  // namespace
 
-Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep) {
-  Pipeline pipeline = translate(program, sweep);
+Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep,
+                      const IdVector<ColumnId, Type>& taken) {
+  Pipeline pipeline = translate(program, sweep, taken);
   auto stage = pipeline.stages.begin();
   for (const std::span<const ir::Task> tasks : stages_of(sweep)) {
     const bool has_takers = may_hand_over(*stage);

@@ -8,12 +8,14 @@
 
 namespace tessel::loops {
 
-/// Translates the sweep and runs the passes.
-Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep);
+/// Translates the sweep and runs the passes. Its columns are numbered after those that are `taken`.
+Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep,
+                      const IdVector<ColumnId, Type>& taken = {});
 
 /// Gives each stage one nest, with everything done at each index. An element is loaded once, and
 /// one that the stage has stored is taken from the local that was stored.
-Pipeline translate(const ir::Program& program, const ir::Sweep& sweep);
+Pipeline translate(const ir::Program& program, const ir::Sweep& sweep,
+                   const IdVector<ColumnId, Type>& taken = {});
 
 /// Computes once, into a local, each large expression that the nest repeats.
 void share_subexpressions(Pipeline& pipeline, Nest& nest);

@@ -196,8 +196,9 @@ class StageTranslator {
 
 }  // namespace
 
-Pipeline translate(const ir::Program& program, const ir::Sweep& sweep) {
-  Pipeline pipeline;
+Pipeline translate(const ir::Program& program, const ir::Sweep& sweep,
+                   const IdVector<ColumnId, Type>& taken) {
+  Pipeline pipeline{.columns = taken};
   pipeline.first_local = pipeline.next_local = program.source.variables.size();
   for (const std::span<const ir::Task> tasks : stages_of(sweep)) {
     StageTranslator stage(program, sweep.region, tasks, pipeline);

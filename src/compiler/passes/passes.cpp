@@ -47,6 +47,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
   run(offer_saves, "offer_saves");
   run(mark_lifetimes, "mark_lifetimes");
   run(plan_saves, "plan_saves");
+  if (fuse) run(plan_windows, "plan_windows");
   if (fuse) run(stay_transposed, "stay_transposed");
   if (fuse) run(loop_over_bands, "loop_over_bands");
 }

@@ -1,0 +1,169 @@
+// Says which arrays a sweep need not store whole: see `replayed` and `fleeting` in plan/sweep.h.
+#include <algorithm>
+
+#include "compiler/ir/affine.h"
+#include "compiler/ir/expressions.h"
+#include "compiler/ir/liveness.h"
+#include "compiler/ir/walk.h"
+#include "compiler/passes/passes.h"
+
+namespace tessel::passes {
+namespace {
+
+using namespace ir;
+
+/// The array that the task stores in memory, if any.
+std::optional<ArrayId> kept_by(const Task& task) {
+  const auto* store = std::get_if<Store>(&task.work);
+  return store != nullptr && store->kept ? std::optional(array_of(store->target)) : std::nullopt;
+}
+
+class Planner {
+ public:
+  Planner(const Program& program, Sweep& sweep)
+      : program_(program), sweep_(sweep), analysis_(program) {}
+
+  bool has_layers() const {
+    const int rank = sweep_.region.rank();
+    return (rank == 2 || rank == 3) && sweep_.sharing == Sharing::by_layout &&
+           std::ranges::all_of(sweep_.region.axes, &Axis::unit_stride) &&
+           std::ranges::none_of(sweep_.tasks, runs_alone);
+  }
+
+  void find_fleeting(const ArraySet& live) {
+    ArraySet named;
+    for (const Task& task : sweep_.tasks) {
+      for (const Expr* read : elements_read(task)) named.insert(array_of(*read));
+      const std::optional<ArrayId> array = kept_by(task);
+      if (array && named.insert(*array).second && !live.contains(*array) &&
+          overwritten_by(program_, task, sweep_.region) && suits_window(*array))
+        sweep_.fleeting.insert(*array);
+    }
+  }
+
+  /// `rest` has the effects of what surely runs beside it in its loop, and `loop` those of all.
+  void find_replayed(const Effects& rest, const Effects& loop) {
+    ArraySet stored, deferred;
+    Effects stores;
+    for (const Task& task : sweep_.tasks) {
+      if (const auto array = kept_by(task)) (task.when ? deferred : stored).insert(*array);
+      if (task.when || !target_of(task)) continue;
+      if (!can_repeat(task, loop)) return;
+      stores.merge(analysis_.of(task, sweep_.region));
+    }
+    const auto can_lag = [&](ArrayId array) {
+      return suits_window(array) && !rest.arrays.has(array);
+    };
+    const auto changes = [&](ArrayId input) {
+      return deferred.contains(input) ||
+             (rest.arrays.written.contains(input) && !program_.arrays[input].product);
+    };
+    const auto carries = [&](ArrayId array) {
+      return stores.arrays.read.contains(array) && !sweep_.fleeting.contains(array);
+    };
+    if (std::ranges::any_of(stored, carries) && std::ranges::all_of(stored, can_lag) &&
+        std::ranges::none_of(stores.arrays.read, changes))
+      sweep_.replayed = stored;
+  }
+
+ private:
+  /// One stage stores it, at its own index, and all reads are at short constant shifts.
+  bool suits_window(ArrayId id) const {
+    const Array& array = program_.arrays[id];
+    const auto border = constant_of(array.border);
+    if (!array.is_swappable() || array.may_be_sparse || !array.far_shifts.empty() ||
+        (border != int(Border::none) && border != int(Border::constant)))
+      return false;
+    std::set<std::uint32_t> stages;
+    for (const Task& task : sweep_.tasks) {
+      if (const Expr* target = target_of(task); target && array_of(*target) == id) {
+        if (task.when || !is_aligned(program_, *target, sweep_.region)) return false;
+        stages.insert(task.stage);
+      }
+    }
+    return stages.size() == 1 && std::ranges::all_of(sweep_.tasks, [&](const Task& task) {
+             return std::ranges::all_of(elements_read(task), [&](const Expr* read) {
+               return array_of(*read) != id ||
+                      (stages.contains(task.stage) ? is_aligned(program_, *read, sweep_.region)
+                                                   : is_near(*read));
+             });
+           });
+  }
+
+  bool is_near(const Expr& read) const {
+    const auto shift =
+        is_table(read) ? std::nullopt : shift_of(program_, read, sweep_.region.rank());
+    return shift && std::ranges::all_of(*shift, plan::is_near);
+  }
+
+  /// A replay has a copy of the frame. But it keeps the views and the products' kernels of now.
+  bool can_repeat(const Task& task, const Effects& loop) {
+    const auto is_steady = [&](const Effects& effects) {
+      return std::ranges::none_of(effects.variables.read, [&](VariableId variable) {
+        return loop.variables.written.contains(variable) || is_tunable(variable);
+      });
+    };
+    const Effects effects = analysis_.of(task, sweep_.region);
+    return !effects.needs_guard() && !effects.calls_extern &&
+           std::ranges::all_of(elements_read(task), [&](const Expr* read) {
+             const auto product = program_.arrays[array_of(*read)].product;
+             return product ? is_steady(analysis_.of(program_.products[*product], false))
+                            : is_near(*read);
+           });
+  }
+
+  bool is_tunable(VariableId variable) const {
+    return program_.followers.contains(variable) ||
+           std::ranges::any_of(program_.parameters, [&](const Parameter& parameter) {
+             return parameter.declared.is_tunable && parameter.declared.variable == variable;
+           });
+  }
+
+  const Program& program_;
+  Sweep& sweep_;
+  EffectAnalysis analysis_;
+};
+
+/// Adds the statements that run on most trips. A branch with one side is taken to be rare. If it is
+/// not, the runtime's trials show that replays lose.
+void add_usual(Block& block, std::vector<Statement*>& usual) {
+  for (Statement& statement : block) {
+    const auto* branch = statement.as<If>();
+    if (auto* scope = statement.as<Scope>())
+      add_usual(scope->body, usual);
+    else if (branch == nullptr || (!branch->then.empty() && !branch->otherwise.empty()))
+      usual.push_back(&statement);
+  }
+}
+
+void plan_replays(const Program& program, Statement& loop) {
+  EffectAnalysis analysis(program);
+  std::vector<Statement*> usual;
+  add_usual(loop.as<Repeat>()->body, usual);
+  for (Statement* statement : usual) {
+    auto* sweep = statement->as<Sweep>();
+    if (sweep == nullptr || !Planner(program, *sweep).has_layers() ||
+        analysis.of(*statement).can_fail)
+      continue;
+    Effects rest;
+    for (const Statement* other : usual)
+      if (other != statement && !other->as<StartHalo>() && !other->as<Iteration>())
+        rest.merge(analysis.of(*other));
+    Planner(program, *sweep).find_replayed(rest, analysis.of(loop));
+  }
+}
+
+}  // namespace
+
+void plan_windows(Program& program) {
+  const Liveness liveness(program);
+  for_each_block(program, [&](Block& block) {
+    for (Statement& statement : block) {
+      if (auto* sweep = statement.as<Sweep>(); sweep && Planner(program, *sweep).has_layers())
+        Planner(program, *sweep).find_fleeting(liveness.after(statement));
+      if (statement.as<Repeat>()) plan_replays(program, statement);
+    }
+  });
+}
+
+}  // namespace tessel::passes

@@ -1,0 +1,106 @@
+"""Random pipelines in loops, whose arrays pass between stages in windows or are left for the next trip to store.
+Every depth of replay must give the bits of the unfused program, which has neither windows nor replays."""
+
+import os
+import random
+from pathlib import Path
+
+import numpy as np
+import pytest
+import scipy.sparse
+
+# Several strips; one; blocks of several planes; of several rows; and of a part of a row.
+SHAPES = [(14, 150, 130), (23, 40, 70), (70, 9, 23), (90, 150), (31, 2500)]
+SEEDS = range(int(os.environ.get("TESSEL_REPLAYS", 16)))
+
+
+class Pipeline:
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+        self.shape = SHAPES[seed % len(SHAPES)]
+        self.has_product = seed % 3 == 0
+
+    def pick(self, *choices):
+        return self.random.choice(choices)
+
+    def near(self, name):
+        def shift():
+            moved = self.random.sample(range(len(self.shape)), self.pick(1, 1, 1, 2))
+            return ", ".join(str(self.pick(-2, -1, -1, 1, 1, 2) * (d in moved)) for d in range(len(self.shape)))
+
+        return "(" + " - ".join(f"{name}@({shift()})" for _ in range(self.pick(1, 2, 4))) + ")"
+
+    def stores(self):
+        if self.has_product:
+            return [
+                "[Grid] p = r + beta * p",
+                f"[c in Grid] r -= alpha * (sum[i in Rays](A[i, c] * u[i]) + {self.near('p')})",
+                "[i in Rays] v = sum[c in Grid](A[i, c] * r[c])",
+            ]
+        temporary = [f"var q: [Grid] f64 border {self.pick(0, 2)}"]
+        return self.pick(
+            ["[Grid] p = r + beta * p", f"[Grid] r -= alpha * {self.near('p')}"],
+            [f"[Grid] p += alpha * {self.near('r')}", f"[Grid] r += beta * {self.near('p')} * fixed"],
+            [f"[Grid where fixed > 0.3] p += alpha * {self.near('fixed')}", f"[Grid] r = beta * r + {self.near('p')}"],
+            [*temporary, f"[Grid] q = fixed * {self.near('p')}", f"[Grid] p += alpha * {self.near('q')}"],
+            [*temporary, "[Grid] q = p * fixed + r", f"[Grid] r = beta * r + alpha * {self.near('q')}"],
+            [*temporary, f"[Grid] q = {self.near('r')}", f"[Grid] p += alpha * {self.near('q')}", f"[Grid] r += beta * {self.near('p')}"],
+        )
+
+    def bystander(self):
+        seldom = f"k % {self.pick(3, 4, 5)} == {self.pick(0, 1, 2)}"
+        return self.pick(
+            f"if {seldom} {{ seen += sum[Grid]({self.pick('p', 'r', 'x')}) }}",
+            f"if {seldom} {{ [Grid] {self.pick('p', 'r', 'fixed')} *= 0.9 }}",
+            f"if k == {self.random.randint(3, 9)} {{ {self.pick('break', 'continue')} }}",
+            "print k, alpha",
+        )
+
+    def text(self):
+        sums = self.random.sample(["r * r", "p * r", f"r * {self.near('r')}", f"x + {self.near('p')}"], self.pick(1, 2))
+        return "\n".join([
+            f"region Grid = [{', '.join(f'0..{n}' for n in self.shape)}]",
+            f"var p, r: [Grid] f64 border {self.pick(0, 0.5)}",
+            "var x, fixed: [Grid] f64 border 1",
+            *["region Rays = [0..?]", "input A: [Rays, Grid] f64", "var u, v: [Rays] f64 = 1"] * self.has_product,
+            "[c in Grid] { p = random(1, c); r = random(2, c); fixed = random(3, c) }",
+            "var (alpha, beta, seen) = (0.1, 0.2, 0.0)",
+            "iterate k in 0..11 {",
+            *self.stores(),
+            *["[Grid] x += alpha * p"] * self.pick(0, 1),
+            f"let total = {' + '.join(f'sum[Grid]({term})' for term in sums)}",
+            *["[Rays] u = sin(v)"] * self.has_product,
+            "(alpha, beta) = (0.1 + 0.05 * sin(total), 0.3 * cos(total))",
+            *[self.bystander() for _ in range(self.pick(0, 0, 1, 2))],
+            "}",
+            "output p, r, x, seen, alpha",
+            "",
+        ])
+
+
+def outcome(tessel, program, *options):
+    folder = tessel.directory / "results"
+    printed = tessel("run", program, "--output", folder, *options).stdout
+    return printed, {path.stem: np.load(path).tobytes() for path in folder.glob("*.npy")}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_no_bit_depends_on_the_depth(tessel, monkeypatch, seed):
+    monkeypatch.setenv("TESSEL_CXX", str(Path(__file__).with_name("quick-g++")))
+    monkeypatch.setenv("TESSEL_LOW_THRESHOLDS", "1")
+    pipeline = Pipeline(seed)
+    program, tiles = tessel.write(pipeline.text()), pipeline.pick(1, 2, 4, 6)
+    cells, picks = int(np.prod(pipeline.shape)), np.random.default_rng(seed)
+    places = picks.integers(40, size=cells // 8), picks.integers(cells, size=cells // 8)
+    scipy.sparse.save_npz(tessel.directory / "A.npz", scipy.sparse.csr_matrix((picks.random(cells // 8), places), (40, cells)))
+    meant = outcome(tessel, program, "--tiles", tiles, "-n", 1, "--no-fusion")
+    apart = ["-n", 2, "--simulate-machines", 2, "--checkpoint", "off"] if tiles > 1 else ["-n", 1]
+    for depth, options in [(1, ["-n", 1]), (2, ["-n", min(tiles, 3)]), (3, ["-n", 1]), (pipeline.pick(2, 3), apart)]:
+        monkeypatch.setenv("TESSEL_REPLAY", str(depth))
+        assert outcome(tessel, program, "--tiles", tiles, *options) == meant, (depth, options)
+
+
+def test_many_of_those_loops_have_windows_and_replays(tessel):
+    texts = [tessel("explain", tessel.write(Pipeline(seed).text())).stdout for seed in SEEDS]
+    assert sum("for the next to compute again" in text for text in texts) >= len(texts) / 2
+    assert sum("in a window" in text for text in texts) >= len(texts) / 8
