@@ -9,6 +9,9 @@ import numpy as np
 import pytest
 import scipy.sparse
 
+from support import files_in
+from test_recovery import run_and_kill_a_worker
+
 # Several strips; one; blocks of several planes; of several rows; and of a part of a row.
 SHAPES = [(14, 150, 130), (23, 40, 70), (70, 9, 23), (90, 150), (31, 2500)]
 SEEDS = range(int(os.environ.get("TESSEL_REPLAYS", 16)))
@@ -104,3 +107,30 @@ def test_many_of_those_loops_have_windows_and_replays(tessel):
     texts = [tessel("explain", tessel.write(Pipeline(seed).text())).stdout for seed in SEEDS]
     assert sum("for the next to compute again" in text for text in texts) >= len(texts) / 2
     assert sum("in a window" in text for text in texts) >= len(texts) / 8
+
+
+@pytest.mark.parametrize("depth", [2, 3])
+def test_a_save_holds_what_dry_trips_have_left_unstored(tessel, monkeypatch, depth):
+    monkeypatch.setenv("TESSEL_CXX", str(Path(__file__).with_name("quick-g++")))
+    monkeypatch.setenv("TESSEL_LOW_THRESHOLDS", "1")
+    monkeypatch.setenv("TESSEL_REPLAY", str(depth))
+    program = tessel.write("""
+        param trips: int
+        region Grid = [0..23, 0..40, 0..70]
+        var p, r: [Grid] int border 0
+        [c in Grid] r = flatten(c, Grid)
+        var alpha = 1
+        iterate k in 0..trips {
+          p = (r + 3 * p) & 65535
+          r = (r + alpha * (p@(1, 0, 0) - p@(0, -1, 0)) + k) & 65535
+          alpha = sum(r) % 7
+        }
+        output p, r""")
+    assert "for the next to compute again" in tessel("explain", program).stdout
+    for trips in (1000, 10000, 100000):
+        command = ["run", program, f"--set=trips={trips}"]
+        if run_and_kill_a_worker(tessel, command, f"killed{trips}", random.Random(depth)) is not None:
+            tessel(*command, "-n", 1, "--no-fusion", "--output", "calm")
+            assert files_in(tessel.directory / f"killed{trips}") == files_in(tessel.directory / "calm")
+            return
+    pytest.fail("the job always ended before it could be interrupted")
