@@ -61,6 +61,21 @@ def test_an_approximate_reduction_is_not_tried(tessel):
     assert "is approximate" in tessel("check", program, "--laws").stdout
 
 
+def test_an_acquittal_holds_only_for_the_values_that_the_steps_read(tessel):
+    program = tessel.write("""
+        param share: f64
+        fn scaled(x: f64) -> f64 = share * x
+        reduction total(x: f64) commutative {
+          state { t: f64 }
+          accumulate { t += x }
+          combine(right) { t += scaled(right.t) }
+        }
+        var a: [0..100_000] f64 = 1
+        print total(a - sum(a))""")
+    tessel("run", program, "--interpret", "--set", "share=1")
+    assert "error[law-" in tessel("run", program, "--interpret", "--set", "share=2", status=1).stderr
+
+
 def test_the_verdict_follows_the_input_file(tessel):
     program = tessel.write(CROSSINGS)
     x = np.random.default_rng(1).normal(size=1_000_000)

@@ -88,6 +88,9 @@ class Case {
     return;
   }
 
+  /// In place of trials that have all been passed before.
+  void acquit() { ++families_[0].kept; }
+
   /// For when the job's own parameters have become known.
   void forget_made_up() { families_ = {}; }
   void start_rounds_again() {
@@ -103,7 +106,8 @@ class Case {
     has_elements_ = true;
     // Elements that lie close together may hide a fault, until millions of them add it up.
     Trials trials(interpreter, reducer,
-                  may_have_precondition() ? Trials::Tolerance::usual : Trials::Tolerance::none);
+                  !smallest_breach() || may_have_precondition() ? Trials::Tolerance::usual
+                                                                : Trials::Tolerance::none);
     const std::vector<Law> laws = laws_of(reducer.steps);
     std::vector<const Elements*> stretch_of;  // Each element.
     for (const Elements& stretch : stretches)
@@ -199,7 +203,37 @@ class Case {
   bool has_elements_ = false;
 };
 
-Verdict judge(const tree::Program& program, const Settings& settings, Inputs inputs) {
+void for_each_step(const tree::Reduction& steps, const auto& visit) {
+  for (const tree::Block* step :
+       {&steps.identity, &steps.accumulate, &steps.combine, &steps.finalize})
+    visit(*step);
+  if (steps.accumulate_run) visit(steps.accumulate_run->body);
+}
+
+/// All that trials of the reducer depend on, apart from the program.
+std::string values_read(const Metered& interpreter, const Reducer& reducer) {
+  std::vector<Bytes> values = reducer.parameters;
+  std::set<std::uint32_t> functions;
+  const std::function<void(const tree::Block&)> add = [&](const tree::Block& code) {
+    any_expr(code, [&](const tree::Expr& expr) {
+      if (expr.op == tree::Op::variable)
+        values.push_back(interpreter.mains_value(tree::VariableId(expr.id)));
+      if (expr.op == tree::Op::call && functions.insert(expr.id).second)
+        add(interpreter.program().functions[tree::FunctionId(expr.id)].body);
+      for (const tree::Reduce& use : expr.reduce)
+        for_each_step(interpreter.program().reductions[use.reduction], add);
+      return false;
+    });
+  };
+  for_each_step(reducer.steps, add);
+  std::string text = fmt::format("{} {}:", reducer.steps.name, reducer.steps.state.value);
+  for (const Bytes& value : values)
+    text.append(reinterpret_cast<const char*>(value.data()), value.size());
+  return text;
+}
+
+Verdict judge(const tree::Program& program, const Settings& settings, Inputs inputs,
+              const Acquittals& acquittals) {
   const std::set<tree::ReductionId> all = reductions_to_try(program);
   Metered interpreter(program, settings, Interpreter::Externs::not_loaded);
   std::vector<Reducer> reducers = prepare_reducers(program, settings, interpreter);
@@ -211,8 +245,13 @@ Verdict judge(const tree::Program& program, const Settings& settings, Inputs inp
     cases[id].try_made_up(interpreter, trials, laws_of(program.reductions[id]), rounds);
   };
 
-  for (const tree::ReductionId id : all)
-    try_made_up(id, kWorkToSuspect / std::ssize(all), kRoundsToSuspect);
+  const auto try_first = [&](tree::ReductionId id, std::int64_t work) {
+    const std::string values = values_read(interpreter, reducers[id.value]);
+    if (acquittals.has(values)) return cases[id].acquit();
+    try_made_up(id, work, kRoundsToSuspect);
+    if (!cases[id].is_suspect()) acquittals.add(values);
+  };
+  for (const tree::ReductionId id : all) try_first(id, kWorkToSuspect / std::ssize(all));
 
   std::map<tree::ReductionId, std::set<std::vector<Bytes>>> parameters;  // Some that the job gives.
   const auto try_rehearsed = [&](const std::set<tree::ReductionId>& wanted, Unknowns unknowns) {
@@ -238,7 +277,7 @@ Verdict judge(const tree::Program& program, const Settings& settings, Inputs inp
     for (const std::vector<Bytes>& values : given) {
       reducers[id.value].parameters = values;
       cases[id].start_rounds_again();
-      try_made_up(id, kWorkToSuspect / std::ssize(all) / std::ssize(given), kRoundsToSuspect);
+      try_first(id, kWorkToSuspect / std::ssize(all) / std::ssize(given));
     }
   }
   std::set<tree::ReductionId> suspects;
@@ -347,10 +386,11 @@ std::set<tree::ReductionId> reductions_to_try(const tree::Program& program) {
   return used;
 }
 
-Verdict judge_laws(const tree::Program& program, const Settings& settings, Inputs inputs) {
+Verdict judge_laws(const tree::Program& program, const Settings& settings, Inputs inputs,
+                   const Acquittals& acquittals) {
   const SubnormalMode mode(program.subnormals);
   Verdict verdict;
-  on_large_stack([&] { verdict = judge(program, settings, inputs); });
+  on_large_stack([&] { verdict = judge(program, settings, inputs, acquittals); });
   return verdict;
 }
 

@@ -35,9 +35,17 @@ struct Verdict {
   bool is_lasting = true;
 };
 
+/// Remembers the values, of their parameters and of all else that their steps read, with which a
+/// program's reductions have kept their laws on made-up elements. Most settings change none.
+struct Acquittals {
+  std::function<bool(const std::string& values)> has = [](const std::string&) { return false; };
+  std::function<void(const std::string& values)> add = [](const std::string&) {};
+};
+
 /// An error in a step is no reason to refuse, since the job would report it. A reduction that calls
 /// an extern function is not tried.
-Verdict judge_laws(const tree::Program& program, const Settings& settings, Inputs inputs);
+Verdict judge_laws(const tree::Program& program, const Settings& settings, Inputs inputs,
+                   const Acquittals& acquittals = {});
 
 /// `tessel check --laws`: every reduction must keep its laws on all made-up elements that it takes,
 /// and must not fail only when they come in parts. Returns a line for each reduction, or throws a

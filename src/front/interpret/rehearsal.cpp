@@ -19,7 +19,7 @@ using namespace tree;
 constexpr std::int64_t kWork = 2'000'000;
 constexpr std::int64_t kWorkForIndex = 30;  // A guess, to leave alone what could not be finished.
 constexpr std::int64_t kWorkForException = 500;
-constexpr std::int64_t kWholeSample = 4096, kStretches = 8, kStretch = 128;
+constexpr std::int64_t kWholeSample = 4096, kStretches = 8, kStretch = 128, kMostVainSamples = 2;
 
 /// Gives the element at a position, or throws `Unknown`.
 using Contents = std::function<Bytes(std::int64_t)>;
@@ -554,6 +554,9 @@ class Rehearsal : public Metered {
         stretches.push_back(std::move(elements));
     }
     show(use, reducer, stretches);
+    // A solver's loop would take all the work that is left, and give nothing.
+    if (stretches.empty() && !rehearsed_.is_whole && ++vain_samples_[&use] > kMostVainSamples)
+      allow(-1);
   }
 
   void take(const Reduce& use, const Region& region, std::int64_t first, std::int64_t end,
@@ -579,6 +582,7 @@ class Rehearsal : public Metered {
   bool has_written_ = false;
   std::map<const Stmt*, std::uint64_t> visits_;
   std::map<const Reduce*, Reduce> sampled_;  // Their addresses mark what a statement has sampled.
+  std::map<const Reduce*, std::int64_t> vain_samples_;
   std::map<const Loop*, Loop> plain_loops_;
 };
 

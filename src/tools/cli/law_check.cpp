@@ -24,16 +24,12 @@ struct CachedVerdict {
   }
 };
 
-std::string cache_name(const LoadedProgram& program, interpret::Inputs inputs) {
+/// For the program's text, with whatever else the entry depends on.
+std::string cache_name(const tree::Program& program, std::vector<std::string> parts) {
   using encoding::encode;
-  std::vector<std::string> parts = {program_id(),
-                                    encode(program.tree.fixed_settings),
-                                    encode(program.tree.subnormals),
-                                    encode(program.parameters),
-                                    encode(program.bindings),
-                                    program.input_directory,
-                                    encode(inputs)};
-  for (const SourceFile& file : program.tree.sources)
+  parts.insert(parts.end(),
+               {program_id(), encode(program.fixed_settings), encode(program.subnormals)});
+  for (const SourceFile& file : program.sources)
     if (!file.library) parts.insert(parts.end(), {file.name, file.text});
   const std::string all = encode(parts);
   return fmt::format("{:016x}{:016x}.laws", hash_text(all, 0), hash_text(all, 1));
@@ -41,13 +37,21 @@ std::string cache_name(const LoadedProgram& program, interpret::Inputs inputs) {
 
 CachedVerdict verdict_on(const LoadedProgram& program, interpret::Inputs inputs) {
   const compiler::KernelCache cache;
-  const std::string name = cache_name(program, inputs);
+  const std::string name = cache_name(
+      program.tree, {encoding::encode(program.parameters), encoding::encode(program.bindings),
+                     program.input_directory, encoding::encode(inputs)});
   if (auto cached = encoding::decode<CachedVerdict>(cache.read(name).value_or(""));
       cached && cached->holds())
     return std::move(*cached);
 
+  const interpret::Acquittals acquittals{
+      [&](const std::string& values) {
+        return cache.read(cache_name(program.tree, {values})).has_value();
+      },
+      [&](const std::string& values) { cache.write(cache_name(program.tree, {values}), "kept"); }};
   const interpret::Verdict verdict = interpret::judge_laws(
-      program.tree, {program.parameters, program.input_directory, "", program.bindings}, inputs);
+      program.tree, {program.parameters, program.input_directory, "", program.bindings}, inputs,
+      acquittals);
   CachedVerdict entry{verdict.refusal, verdict.warning};
   for (const std::string& path : verdict.files) entry.stamps[path] = files::stamp_of(path).value;
   if (verdict.is_lasting) cache.write(name, encoding::encode(entry));
