@@ -72,6 +72,7 @@ void Executor::run(Meter& meter) try {
   }
   catch_up();
   worker_.traps.check_now();
+  worker_.inputs.hash_postponed();
 } catch (const BrokenSeal& broken) {
   worker_.seals.report(broken);
 } catch (const UserError& error) {
@@ -100,6 +101,8 @@ void Executor::take_step() {
   if (!lagging_.empty()) catch_up(&step);
   if (step.settles_traps) worker_.traps.settle();
   if (worker_.inputs.is_behind() && may_use_files(step)) return_to_files(worker_);
+  if (worker_.inputs.has_postponed() && !only_prepares_readings(step))
+    worker_.inputs.hash_postponed();
   std::visit([this](const auto& action) { execute(action); }, step.action);
   has_written_since_save_ |= std::holds_alternative<plan::Write>(step.action);
   if (step.effort && takes_snapshots_) add_effort(worker_, step);

@@ -14,6 +14,8 @@ void resume_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::Input
 /// server hangs. This does what was put off, and comes before each step that may use a file.
 void return_to_files(Worker& worker);
 bool may_use_files(const plan::Step& step);
+/// Whether it leaves no line, file or save that could rest on an input which is not yet hashed.
+bool only_prepares_readings(const plan::Step& step);
 
 void run_step(Worker& worker, const plan::Measure& measure);
 void run_step(Worker& worker, const plan::Read& read);

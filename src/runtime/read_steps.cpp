@@ -128,6 +128,19 @@ files::Intake take_input(Worker& worker, Instance& instance, const files::Locati
   return intake;
 }
 
+std::int64_t extent_of(Worker& worker, const plan::Measure& measure, const FileToRead& file) {
+  const plan::Array& array = worker.plan.arrays[measure.array];
+  const auto extent_in = [&](const files::Location& location) {
+    return worker.files.measure(location, describe(array, files::Shape(array.rank)),
+                                measure.dimension);
+  };
+  const auto extent_in_input = [&] {
+    return with_input(worker, file.location, file.called, 0, extent_in);
+  };
+  return file.is_input ? unless_one_machine_lacks(worker, measure.file, extent_in_input)
+                       : extent_in(file.location);
+}
+
 /// A member's job has checked them.
 dense::InputFiles::Libraries libraries_to_check(const Worker& worker) {
   return worker.member_files ? dense::InputFiles::Libraries() : worker.kernels.libraries();
@@ -240,22 +253,27 @@ void return_to_files(Worker& worker) {
   });
 }
 
+bool only_prepares_readings(const plan::Step& step) {
+  return std::holds_alternative<plan::Measure>(step.action) ||
+         std::holds_alternative<plan::Read>(step.action) ||
+         std::holds_alternative<plan::Declare>(step.action) ||
+         std::holds_alternative<plan::Scalars>(step.action) ||
+         std::holds_alternative<plan::Settle>(step.action) ||
+         std::holds_alternative<plan::Jump>(step.action) ||
+         std::holds_alternative<plan::TestRoom>(step.action);
+}
+
 void run_step(Worker& worker, const plan::Measure& measure) {
   worker.traps.settle();
-  const plan::Array& array = worker.plan.arrays[measure.array];
   const FileToRead file = file_to_read(worker, measure.file);
-  const auto extent_in = [&](const files::Location& location) {
-    return worker.files.measure(location, describe(array, files::Shape(array.rank)),
-                                measure.dimension);
-  };
-  const auto extent_in_input = [&] {
-    return with_input(worker, file.location, file.called, 0, extent_in);
-  };
-  worker.frame.set(measure.result,
-                   file.is_input ? unless_one_machine_lacks(worker, measure.file, extent_in_input)
-                                 : extent_in(file.location));
-  if (worker.host.takes_snapshots()) worker.inputs.report();
-  worker.inputs.close();
+  const std::int64_t extent = extent_of(worker, measure, file);
+  worker.frame.set(measure.result, extent);
+  if (worker.host.takes_snapshots() && !worker.host.saves()) worker.inputs.report();
+  worker.inputs.close_for_now([&worker, &measure, file, extent] {
+    if (extent_of(worker, measure, file) != extent)
+      throw WorldError(file.location.path + " was changed while the job read it");
+    worker.inputs.close();
+  });
   worker.written.end_read();
 }
 
@@ -267,7 +285,7 @@ void read_input(Worker& worker, Instance& instance, const files::Location& locat
 files::Names lines_of_input(Worker& worker, const std::string& path) {
   files::Names lines;
   unless_one_machine_lacks(worker, {"", {{path}}}, [&] {
-    with_input(worker, files::locate(path, worker.job.input_directory), "", 0,
+    with_input(worker, files::locate(path, worker.job.input_directory), "", /*bytes=*/1,
                [&](const files::Location& here) {
                  dense::together(worker.team, [&] { lines = files::lines_of(here); });
                });

@@ -16,6 +16,7 @@
 #include "base/files/file_server.h"
 #include "base/files/formats/npz.h"
 #include "base/files/hdf5/hdf5.h"
+#include "base/files/mounts.h"
 #include "base/files/paths.h"
 #include "base/files/signatures.h"
 #include "base/files/writers_watch.h"
@@ -100,13 +101,22 @@ bool is_on_own_disk(const FileDescriptor& file) {
   return fstatfs(file.get(), &system) == 0 && std::ranges::count(kOwnKinds, system.f_type) > 0;
 }
 
-Stamp stamp_of(const std::string& path) {
-  look_afresh(path);
+Stamp stamp_of(const std::string& path, Glance how) {
+  if (how.trusts_cached_names)
+    await_mount(path);
+  else
+    look_afresh(path);
   struct stat status;
   const FileDescriptor file = open_and_examine(AT_FDCWD, path, O_RDONLY | O_NONBLOCK, status, path);
   if (!file && (is_absence(errno) || errno == ENXIO)) return {};
   if (!file) throw_errno("cannot examine " + path);
   if (!S_ISREG(status.st_mode)) return {};
+  if (how.dates_mapped_writes) {
+    sync_file_range(
+        file.get(), 0, 0,
+        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+    if (fstat(file.get(), &status) < 0) return stamp_of(path);
+  }
   const std::int64_t facts[] = {std::int64_t(status.st_ino), status.st_size,
                                 status.st_mtim.tv_sec,       status.st_mtim.tv_nsec,
                                 status.st_ctim.tv_sec,       status.st_ctim.tv_nsec};
@@ -120,25 +130,22 @@ void watch_mappings(const std::string& path) {
   if (file) fdatasync(file.get());
 }
 
-void date_mapped_writes(const std::string& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  if (file)
-    sync_file_range(
-        file.get(), 0, 0,
-        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
-}
-
 std::uint64_t hash_share(const std::string& path, Share share) {
   const InputFile file = FileDescriptor::open(path, O_RDONLY);
   const std::int64_t chunks = hashed_chunks_in(file.size());
   return hash_chunks(file, share.begin(chunks), share.end(chunks));
 }
 
-std::uint64_t hash_chunks(const InputFile& file, std::int64_t begin, std::int64_t end) {
+std::uint64_t hash_chunks(const InputFile& file, std::int64_t begin, std::int64_t end,
+                          const ChunkHashes& known) {
   const std::int64_t size = file.size();
   std::uint64_t sum = 0;
   Bytes chunk;
   for (std::int64_t i = begin; i < end; ++i) {
+    if (const auto found = known.find(i); found != known.end()) {
+      sum += found->second;
+      continue;
+    }
     chunk.resize(std::clamp<std::int64_t>(size - i * kHashedChunkBytes, 0, kHashedChunkBytes));
     file.read_at(i * kHashedChunkBytes, chunk);
     sum += hash_bytes(chunk, i);
@@ -176,12 +183,12 @@ job::Input input_at(const Location& location, const std::string& path, Acquainta
 }
 
 std::uint64_t hash_share(const job::Input& input, const std::string& path,
-                         Acquaintance acquaintance, Share share) {
+                         Acquaintance acquaintance, Share share, const ChunkHashes& known) {
   if (!input.is_part_of_file()) return hash_share(path, share);
   return hash_part(input, path, acquaintance, share, [&] {
     if (input.kind == job::Input::Kind::members)
       return hash_npz_array(open_archive(path), input.chosen, share);
-    return hash_hdf5_values({path, input.chosen}, share);
+    return hash_hdf5_values({path, input.chosen}, share, known);
   });
 }
 

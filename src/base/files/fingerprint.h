@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/files/location.h"
+#include "base/files/read_hash.h"
 #include "base/files/shapes.h"
 #include "base/job/job.h"
 
@@ -37,7 +38,14 @@ struct Stamp {
   std::uint64_t when_mounted = 0;  // The value on a machine that mounts this one's disk.
   TESSEL_FIELDS(value, bytes, is_in_memory, when_mounted)
 };
-Stamp stamp_of(const std::string& path);
+/// How `stamp_of` looks.
+struct Glance {
+  /// It spares the server a request for each folder, and so may find a file that has been replaced.
+  bool trusts_cached_names = false;
+  /// For the file systems that date a write through a mapping only when it is written back.
+  bool dates_mapped_writes = false;
+};
+Stamp stamp_of(const std::string& path, Glance how = {});
 /// Whether two machines see one file, even if one of them is the other's file server.
 inline bool is_one_file(const Stamp& a, const Stamp& b) {
   return a.value == b.value || a.when_mounted == b.value || a.value == b.when_mounted;
@@ -45,8 +53,6 @@ inline bool is_one_file(const Stamp& a, const Stamp& b) {
 /// Makes the next write through a mapping on this machine change the stamp, unless the file system
 /// is in memory: Linux dates only the first write to a page since that was written back.
 void watch_mappings(const std::string& path);
-/// For the file systems that date such a write only when it is written back. Free if there is none.
-void date_mapped_writes(const std::string& path);
 
 /// One share of the hash of a file's bytes. The shares' sum, modulo 2^64, is the hash, whatever
 /// their count.
@@ -54,7 +60,8 @@ std::uint64_t hash_share(const std::string& path, Share share = {});
 /// That hash is a sum over chunks. The last is short, or empty.
 inline constexpr std::int64_t kHashedChunkBytes = 256 << 10;
 inline std::int64_t hashed_chunks_in(std::int64_t bytes) { return bytes / kHashedChunkBytes + 1; }
-std::uint64_t hash_chunks(const InputFile& file, std::int64_t begin, std::int64_t end);
+std::uint64_t hash_chunks(const InputFile& file, std::int64_t begin, std::int64_t end,
+                          const ChunkHashes& known = {});
 /// The whole of that hash, or 0 if there is no such file.
 std::uint64_t hash_of(const std::string& path);
 
@@ -73,9 +80,11 @@ enum class Acquaintance {
 /// format has parts. `path` is where the file lies on this machine.
 job::Input input_at(const Location& location, const std::string& path, Acquaintance acquaintance);
 
-/// A share of the hash of an input of any kind. `join_shares` makes the hash of those.
+/// A share of the hash of an input of any kind. `join_shares` makes the hash of those. The
+/// `known` chunks of a dataset are not read.
 std::uint64_t hash_share(const job::Input& input, const std::string& path,
-                         Acquaintance acquaintance, Share share = {});
+                         Acquaintance acquaintance, Share share = {},
+                         const ChunkHashes& known = {});
 /// Whether the hash of this input can be had without reading it, if its checksums are right.
 inline bool lists_checksums(const job::Input& input) {
   return input.kind == job::Input::Kind::members && input.chosen.empty();

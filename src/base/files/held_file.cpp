@@ -5,6 +5,7 @@
 
 #include "base/files/audience.h"
 #include "base/files/file_server.h"
+#include "base/files/fingerprint.h"
 #include "base/own_folder.h"
 
 namespace tessel::files {
@@ -23,6 +24,12 @@ std::optional<InputFile> HeldFile::open() try {
   return InputFile(std::move(copy), shared_from_this());
 } catch (const Untrusted&) {
   return std::nullopt;
+}
+
+void HeldFile::note_read(std::int64_t offset, std::span<const std::byte> bytes) {
+  if (hashed_ != Hashed::bytes || !file_) return;
+  if (!bytes_) bytes_ = file_.size();
+  hash_.add({*bytes_, kHashedChunkBytes, hashed_chunks_in(*bytes_)}, offset, bytes);
 }
 
 }  // namespace tessel::files

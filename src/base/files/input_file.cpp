@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/files/held_file.h"
 #include "base/files/lender.h"
 
 namespace tessel::files {
@@ -14,6 +15,7 @@ std::int64_t InputFile::size() const { return loan_ ? loan_->size() : own_.size(
 void InputFile::read_at(std::int64_t offset, std::span<std::byte> into) const {
   if (loan_) return loan_->read_at(offset, into);
   own_.read_at(offset, into);
+  if (held_) held_->note_read(offset, into);
 }
 
 void InputFile::will_read(const Runs& runs) const {

@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/files/audience.h"
+#include "base/files/fingerprint.h"
 #include "base/files/formats/gzip.h"
 #include "base/files/formats/matlab.h"
 #include "base/files/formats/matrix_market.h"
@@ -338,6 +339,20 @@ Intake foresee_intake(const Location& location, const Declared& array) {
 
 std::optional<std::int64_t> Reader::listed_entries() const {
   return opened_->sparse ? std::optional(opened_->sparse->entries) : std::nullopt;
+}
+
+std::optional<Reader::Cuts> Reader::cuts() const {
+  const Source& source = *opened_->source;
+  const std::int64_t bytes = volume(source.shape) * std::int64_t(source.element.bytes);
+  if (opened_->sparse || !opened_->location.start.empty() || bytes == 0) return std::nullopt;
+  const std::int64_t item_bytes = bytes / volume(array_.shape);
+  const auto items_in = [&](std::int64_t chunk) { return (chunk + item_bytes - 1) / item_bytes; };
+  if (source.format == Format::hdf5) return Cuts{0, items_in(kHashedValueBytes)};
+  const auto* strided = dynamic_cast<const StridedSource*>(&source);
+  if (!strided || source.format == Format::npz || !strided->contents->seeks_cheaply() ||
+      strided->strides != packed_strides(source.shape, source.element.bytes))
+    return std::nullopt;
+  return Cuts{strided->offset / item_bytes, items_in(kHashedChunkBytes)};
 }
 
 void Reader::read_box(const Box& box, std::byte* out, const Shape& strides) {

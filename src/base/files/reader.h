@@ -36,6 +36,13 @@ class Reader {
   /// If the file lists entries, how many: a bound on the nonzeros, known without reading them.
   std::optional<std::int64_t> listed_entries() const;
 
+  /// Places to cut a file: wherever an element's position, plus `skew`, is a multiple of `grain`.
+  struct Cuts {
+    std::int64_t skew = 0, grain = 1;
+  };
+  /// If the whole array lies in the file in row-major order: where the chunks of its hash end.
+  std::optional<Cuts> cuts() const;
+
   /// Fills `out` with a box of the declared shape. `strides` says how many elements apart
   /// neighbours lie in `out`, for each dimension; if it is empty they are packed.
   void read_box(const Box& box, std::byte* out, const Shape& strides = {});

@@ -129,7 +129,9 @@ std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines 
   const int count = std::min<int>(machines.size(), machines_needed(job));
   if (count < (job.saves ? 2 : 1)) return std::nullopt;
   put_in_line(machines);
-  const auto coordinates = [&](const NodeProfile* one) { return one->peer == coordinator; };
+  // The coordinator of a large job takes so much of a core that workers beside it would lag.
+  const Peer favourite = count > job.fan_out ? Peer() : coordinator;
+  const auto coordinates = [&](const NodeProfile* one) { return one->peer == favourite; };
   std::ranges::stable_partition(machines, coordinates);
   put_holders_first(machines, sources);
   std::ranges::stable_partition(machines,
@@ -137,7 +139,15 @@ std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines 
   std::ranges::stable_partition(machines, coordinates);
   std::set<Peer> survivors;
   for (const CopySource& source : sources) survivors.insert(source.peer);
-  Machines holders = choose_holders(machines, count, coordinator, survivors);
+  Machines others = machines;
+  if (favourite.empty() && !survivors.contains(coordinator))
+    std::erase_if(others, [&](auto* one) { return one->peer == coordinator; });
+  const bool others_suffice =
+      std::ssize(others) >= count && !last_resorts.contains(others[count - 1]->peer);
+  Machines holders =
+      choose_holders(others_suffice ? others : machines, count, favourite, survivors);
+  if (others.size() < machines.size() && !crowded_domain(holders).empty())
+    holders = choose_holders(machines, count, favourite, survivors);
   put_in_line(holders);
   put_holders_first(holders, sources);
   const auto workers = deal(job, holders, std::min(count, job.machines));

@@ -20,8 +20,9 @@ struct Seating {
 /// machine that already holds its tiles. Nothing if they do not fit: a job never shrinks.
 ///
 /// Every save passes through the coordinator, and its loss ends the epoch. So it is a holder, even
-/// if tiles must move to it, unless that would bring their two copies too near each other. The
-/// `last_resorts` are holders only if the others are too few, or the copies are safer so.
+/// if tiles must move to it, unless that would bring their two copies too near each other. But that
+/// of a large job is the last to be given a vacant seat. The `last_resorts` are holders only if the
+/// others are too few, or the copies are safer so.
 std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines machines,
                                      std::span<const CopySource> sources, const Peer& coordinator,
                                      const std::set<Peer>& last_resorts = {});

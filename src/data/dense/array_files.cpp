@@ -8,8 +8,11 @@
 #include "base/files/held_file.h"
 #include "base/files/lender.h"
 #include "base/files/reader.h"
+#include "base/files/signatures.h"
+#include "base/thresholds.h"
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
+#include "data/dense/file_order.h"
 #include "data/dense/output.h"
 
 namespace tessel::dense {
@@ -26,6 +29,58 @@ void read_tile(files::Reader& reader, const Tile& tile) {
   for (int d = 0; d < box.rank; ++d) part.count.push_back(box.extent(d));
   reader.read_box(part, reinterpret_cast<std::byte*>(tile.patch.at(box.low)),
                   first_of(tile.patch.step, box.rank));
+}
+
+/// Two-phase I/O, as in MPI-IO: some workers read long runs, and deal the elements out. A tile's
+/// own rows may be far shorter than a server's pages, or than the chunks of the file's hash.
+/// Returns nothing if the tiles had better read for themselves.
+std::optional<files::Intake> read_in_runs(collectives::Team& team, const files::Location& location,
+                                          const files::Declared& declared, Array& array) {
+  if (!location.held || !location.held->is_served()) return std::nullopt;
+  std::optional<files::Reader> reader;
+  const auto cuts_on_rank_0 = [&] {
+    const auto cuts = team.rank() == 0 ? reader.emplace(location, declared).cuts() : std::nullopt;
+    return cuts ? Alignment{cuts->skew, cuts->grain} : Alignment{0, 0};
+  };
+  const Alignment cuts =
+      combine_together(team, cuts_on_rank_0, [](auto first, auto) { return first; });
+  if (cuts.grain == 0) return std::nullopt;
+  // Each run's last chunk is read once more, unless it ends at a cut.
+  constexpr std::int64_t kChunksARun = 16;
+  if (has_long_runs(team, array, kChunksARun * cuts.grain * std::int64_t(array.element_bytes())))
+    return std::nullopt;
+  const std::int64_t least = std::max<std::int64_t>(
+      cuts.grain, (4 << 20) / std::max<std::size_t>(array.element_bytes(), 1));
+  std::exception_ptr failure;
+  const auto fill = [&](std::int64_t first, std::int64_t count, std::byte* elements) {
+    try {
+      if (!reader && !failure) reader.emplace(location, declared);
+      if (!failure) reader->read_run(first, count, elements);
+    } catch (const std::runtime_error&) {
+      failure = std::current_exception();
+    }
+  };
+  const int readers = streams_for(team, array.region().size() / threshold<std::int64_t>(least, 1));
+  scatter_runs(team, array, readers, fill, cuts);
+  together(team, [&] {
+    if (failure) std::rethrow_exception(failure);
+  });
+  return team.rank() == 0 ? reader->intake() : files::Intake{};
+}
+
+files::Intake read_by_tiles(collectives::Team& team, const files::Location& location,
+                            const files::Declared& declared, const Array& array) {
+  files::Intake intake;
+  together(team, [&] {
+    files::Reader reader(location, declared);
+    intake = reader.intake();
+    if (team.rank() == 0) reader.tell_of_skipped_lines();
+    // A sparse file's damage may lie in entries that no tile would look at.
+    if (reader.listed_entries())
+      reader.read_entries({team.rank(), team.size()}, [](const files::Entries&) {});
+    for (const Tile& tile : array.tiles()) read_tile(reader, tile);
+  });
+  return intake;
 }
 
 void visit_nonzeros(const files::Declared& declared, const Array& array,
@@ -131,23 +186,18 @@ std::int64_t ArrayFiles::measure(const files::Location& location, const files::D
 
 files::Intake ArrayFiles::read(const files::Location& location, const files::Declared& declared,
                                Array& array) {
-  files::Intake intake;
-  together(team_, [&] {
-    files::Reader reader(location, declared);
-    intake = reader.intake();
-    if (team_.rank() == 0) reader.tell_of_skipped_lines();
-    // A sparse file's damage may lie in entries that no tile would look at.
-    if (reader.listed_entries())
-      reader.read_entries({team_.rank(), team_.size()}, [](const files::Entries&) {});
-    for (const Tile& tile : array.tiles()) read_tile(reader, tile);
-  });
+  std::optional<files::Intake> intake = read_in_runs(team_, location, declared, array);
+  if (!intake) intake = read_by_tiles(team_, location, declared, array);
   test_checksums(location);
   array.mark_written();
-  return intake;
+  return *intake;
 }
 
 void ArrayFiles::test_checksums(const files::Location& location) {
-  if (location.memory >= 0) return;
+  const auto has_any = [&] {
+    return team_.rank() == 0 && files::format_of_input(location) == files::Format::npz;
+  };
+  if (location.memory >= 0 || !combine_together(team_, has_any, std::logical_or())) return;
   const auto is_new = [&]() -> std::int64_t {
     if (team_.endpoint().seat() != 0) return 0;
     std::optional<std::uint64_t> stamp = location.held ? location.held->stamp() : std::nullopt;

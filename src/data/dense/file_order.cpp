@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/thresholds.h"
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
 #include "data/dense/array_files.h"
@@ -73,6 +74,59 @@ void assemble(const collectives::Team& team, const Array& array, Stretch stretch
   }
 }
 
+/// The opposite of `assemble`.
+std::vector<Parcel> deal_out(const collectives::Team& team, const Array& array, Stretch stretch,
+                             std::byte* values) {
+  std::map<int, Bytes> shares;
+  for (const Box& box : boxes_of(stretch, array.region())) {
+    const Patch patch = Patch::packed(values, box, array.element_bytes());
+    array.layout().for_each_overlap(box, [&](TileId tile, const Box& part) {
+      Bytes& bytes = shares[team.owner_of(tile)];
+      const std::size_t start = bytes.size();
+      bytes.resize(start + part.size() * array.element_bytes());
+      pack(patch, part, bytes.data() + start);
+    });
+    values += box.size() * array.element_bytes();
+  }
+  std::vector<Parcel> parcels;
+  for (auto& [rank, bytes] : shares)
+    if (!bytes.empty()) parcels.push_back({Rank(rank), std::move(bytes)});
+  return parcels;
+}
+
+/// The opposite of `pack_own`.
+void unpack_own(Array& array, Stretch stretch, const Bytes& bytes) {
+  transport::MessageReader reader(bytes, "a part of an input");
+  for (const Box& box : boxes_of(stretch, array.region())) {
+    array.layout().for_each_overlap(box, [&](TileId tile, const Box& part) {
+      if (!array.owned().contains(tile)) return;
+      unpack(reader.take_bytes(part.size(), array.element_bytes()).data(), array.tile(tile).patch,
+             part);
+    });
+  }
+}
+
+/// Evenly spaced workers each take a `part` of the file, a `step` at a time.
+struct Streams {
+  Streams(const collectives::Team& team, const Array& array, int count, Alignment alignment)
+      : total(array.region().size()),
+        step(divide_up(kChunkBytes * (count == team.size() ? 1 : 8), array.element_bytes())),
+        spacing(team.size() / count) {
+    if (total < count * alignment.grain) alignment = {};
+    skew = alignment.skew % alignment.grain;
+    part = divide_up(total + skew, count * alignment.grain) * alignment.grain;
+  }
+
+  Stretch chunk_of(std::int64_t stream, std::int64_t done) const {
+    const std::int64_t first = stream * part - skew;
+    return {std::max<std::int64_t>(0, first + done),
+            std::min(total, first + std::min(part, done + step))};
+  }
+
+  std::int64_t total, step, skew = 0, part = 0;
+  int spacing;
+};
+
 /// From this worker's first element to its last.
 Stretch own_stretch(const Array& array) {
   const Box whole = array.region().box();
@@ -128,33 +182,45 @@ void visit_own_runs(const Array& array, const RunVisitor& visit) {
   for (const Tile& tile : array.tiles()) visit_tile(array, tile, visit);
 }
 
+int streams_for(collectives::Team& team, std::int64_t wanted) {
+  const std::int64_t most = std::max(team.endpoint().placement().machines(), threshold(512, 3));
+  return int(std::clamp<std::int64_t>(wanted, 1, team.size() / divide_up(team.size(), most)));
+}
+
 void gather_runs(collectives::Team& team, const Array& array, int writers, const RunVisitor& visit,
                  Alignment alignment) {
-  const std::int64_t total = array.region().size();
-  if (total < writers * alignment.grain) alignment = {};
-  const std::int64_t skew = alignment.skew % alignment.grain;
-  const std::int64_t part = divide_up(total + skew, writers * alignment.grain) * alignment.grain;
-  const std::int64_t step =
-      divide_up(kChunkBytes * (writers == team.size() ? 1 : 8), array.element_bytes());
-  const int spacing = team.size() / writers;
+  const Streams streams(team, array, writers, alignment);
   const Stretch own = own_stretch(array);
   Bytes values;
-  for (std::int64_t done = 0; done < part; done += step) {
-    const auto chunk_of = [&](std::int64_t writer) {
-      const std::int64_t first = writer * part - skew;
-      return Stretch{std::max<std::int64_t>(0, first + done),
-                     std::min(total, first + std::min(part, done + step))};
-    };
+  for (std::int64_t done = 0; done < streams.part; done += streams.step) {
     std::vector<Parcel> parcels;
-    for (std::int64_t writer = (own.begin + skew) / part; writer * part - skew < own.end; ++writer)
-      if (Bytes bytes = pack_own(array, chunk_of(writer)); !bytes.empty())
-        parcels.push_back({Rank(writer * spacing), std::move(bytes)});
+    for (std::int64_t writer = (own.begin + streams.skew) / streams.part;
+         writer * streams.part - streams.skew < own.end; ++writer)
+      if (Bytes bytes = pack_own(array, streams.chunk_of(writer, done)); !bytes.empty())
+        parcels.push_back({Rank(writer * streams.spacing), std::move(bytes)});
     parcels = collectives::all_to_all(team, std::move(parcels));
     if (parcels.empty()) continue;
-    const Stretch chunk = chunk_of(team.rank() / spacing);
+    const Stretch chunk = streams.chunk_of(team.rank() / streams.spacing, done);
     values.resize((chunk.end - chunk.begin) * array.element_bytes());
     assemble(team, array, chunk, parcels, values.data());
     visit(chunk.begin, chunk.end - chunk.begin, values.data());
+  }
+}
+
+void scatter_runs(collectives::Team& team, Array& array, int readers, const RunFiller& fill,
+                  Alignment alignment) {
+  const Streams streams(team, array, readers, alignment);
+  Bytes values;
+  for (std::int64_t done = 0; done < streams.part; done += streams.step) {
+    std::vector<Parcel> parcels;
+    const Stretch chunk = streams.chunk_of(team.rank() / streams.spacing, done);
+    if (team.rank() % streams.spacing == 0 && chunk.begin < chunk.end) {
+      values.resize((chunk.end - chunk.begin) * array.element_bytes());
+      fill(chunk.begin, chunk.end - chunk.begin, values.data());
+      parcels = deal_out(team, array, chunk, values.data());
+    }
+    for (const auto& [reader, bytes] : collectives::all_to_all(team, std::move(parcels)))
+      unpack_own(array, streams.chunk_of(reader / streams.spacing, done), bytes);
   }
 }
 

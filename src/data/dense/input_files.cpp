@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/encoding.h"
 #include "base/errors.h"
@@ -19,6 +20,20 @@ using Kind = job::Input::Kind;
 /// A file is hashed again once this share of it has been read, so one that holds a single array is
 /// hashed for each reading. Until then a change is noticed by its stamp.
 constexpr double kShareReadPerHash = 0.25;
+
+/// The part of an input that can be hashed as it is read.
+files::HeldFile::Hashed hashed_part_of(const job::Input& input) {
+  using Hashed = files::HeldFile::Hashed;
+  return input.kind == Kind::file      ? Hashed::bytes
+         : input.kind == Kind::dataset ? Hashed::values
+                                       : Hashed::nothing;
+}
+
+void watch_mappings(collectives::Team& team, const std::string& path) {
+  together(team, [&] {
+    if (team.endpoint().seat() == 0) files::watch_mappings(path);
+  });
+}
 
 /// The hash that most machines have, and of those the first.
 std::uint64_t commonest(const std::vector<std::uint64_t>& hashes) {
@@ -38,7 +53,27 @@ struct InputFiles::Stamps {
   bool has_looked = true;
 };
 
-InputFiles::Stamps InputFiles::stamps_of(const std::function<std::string()>& path) {
+/// Rank 0 asks the server about every folder on the path. A machine whose cached names lead to the
+/// same file need not.
+InputFiles::Stamps InputFiles::stamps_of(const std::function<std::string()>& path,
+                                         files::Glance how) {
+  if (team_.endpoint().placement().machines() > 1 && !borrowers_.speaker()) {
+    const Stamps stamps = look_at(path, {team_.rank() != 0, how.dates_mapped_writes});
+    if (stamps.common != 0) return stamps;
+  }
+  return look_at(path, how);
+}
+
+InputFiles::Stamps InputFiles::look_at(const std::function<std::string()>& path,
+                                       files::Glance how) {
+  const auto stamp_here = [&](const std::string& where) {
+    try {
+      return files::stamp_of(where, how);
+    } catch (const WorldError&) {
+      if (!how.trusts_cached_names) throw;
+      return files::Stamp{};
+    }
+  };
   const auto look = [&] {
     files::Stamp own;
     const std::string where = path();
@@ -49,7 +84,7 @@ InputFiles::Stamps InputFiles::stamps_of(const std::function<std::string()>& pat
     if (files::Lender* lender = borrowers_.lender_if_speaker())
       own = lender->stamp_of(where);
     else if (!borrowers_.includes_this_worker())
-      own = files::stamp_of(where);
+      own = stamp_here(where);
     if (held_) held_->note_stamp(own.value);
     return Stamps{borrowers_.speaker() ? 0 : own.value, own.value, own.bytes, own.is_in_memory};
   };
@@ -134,6 +169,7 @@ void InputFiles::check_libraries() {
 files::Location InputFiles::open(const files::Location& location, const std::string& called,
                                  double bytes) {
   held_.reset();
+  owes_hash_ = false;
   if (!guests_.empty())
     together(team_, [&] {
       if (team_.endpoint().seat() == 0) files::expect_known_guests(guests_, location.path);
@@ -166,6 +202,8 @@ files::Location InputFiles::open(const files::Location& location, const std::str
   hold();
   held_ = chosen.held;
   check(input, bytes);
+  if (held_ && bytes > 0 && (owes_hash_ || (!host_.saves() && !inputs_.contains(input.name()))))
+    held_->hash_in_passing(hashed_part_of(input));
   open_ = input;
   open_path_ = chosen.path;
   return chosen;
@@ -209,6 +247,14 @@ void InputFiles::adopt_from(Rank reader, const job::Input& input) {
 
 bool InputFiles::was_disturbed() {
   const bool was_trusted = let_go();
+  // The hash tells a changed input from a mistake, and waits for a writer. Then it is read again.
+  if (std::exchange(owes_hash_, false)) {
+    const Stamps stamps = stamps_of([&] { return open_path_; });
+    if (stamps.sum == 0) return false;
+    compare(*open_, open_path_, stamps);
+    checks_[open_->name()] = {stamps.sum};
+    return true;
+  }
   if (!open_ || !host_.saves() || !open_->is_part_of_file()) return false;
   const Stamps stamps = stamps_of([&] { return open_path_; });
   const bool has_new_stamp = stamps.sum != checks_[open_->name()].stamps;
@@ -225,14 +271,25 @@ bool InputFiles::let_go() {
   return held && held->is_on_trust();
 }
 
+void InputFiles::close_for_now(std::function<void()> again) {
+  if (!std::exchange(owes_hash_, false)) return close();
+  let_go();
+  checks_.erase(open_->name());
+  postponed_.emplace(std::exchange(open_, std::nullopt)->name(), std::move(again));
+}
+
+void InputFiles::hash_postponed() {
+  while (!postponed_.empty()) postponed_.extract(postponed_.begin()).mapped()();
+}
+
 void InputFiles::close() {
+  std::optional<job::Input> seen = std::exchange(owes_hash_, false) ? open_ : std::nullopt;
+  if (seen && checks_[seen->name()].bytes_read_since == 0) watch_mappings(team_, open_path_);
+  if (seen) seen->hash = hash_as_one(*seen, open_path_);
   const bool is_on_trust = let_go();
   const std::optional<job::Input> input = std::exchange(open_, std::nullopt);
   if (!input || !host_.saves()) return;
-  const Stamps stamps = stamps_of([&] {
-    if (team_.endpoint().seat() == 0) files::date_mapped_writes(open_path_);
-    return open_path_;
-  });
+  const Stamps stamps = stamps_of([&] { return open_path_; }, {.dates_mapped_writes = true});
   const bool has_new_stamp = stamps.sum != checks_[input->name()].stamps;
   // After only its shape was read, the next reading is to test the checksums.
   if (is_on_trust)
@@ -240,10 +297,12 @@ void InputFiles::close() {
   else
     never_tested_.erase(input->name());
   if (has_new_stamp) {
-    if (input->is_part_of_file() && stamps.sum != 0) return compare(*input, open_path_, stamps);
-    throw WorldError(open_path_ + " was changed while the job read it");
+    if (!input->is_part_of_file() || stamps.sum == 0)
+      throw WorldError(open_path_ + " was changed while the job read it");
+    compare(*input, open_path_, stamps);
   }
-  if (!stamps.is_in_memory) return;
+  if (seen) accept(*seen);
+  if (has_new_stamp || !stamps.is_in_memory) return;
   const bool is_doubted = input->kind == Kind::linked_dataset ||
                           borrowers_.includes_this_worker() ||
                           (team_.endpoint().seat() == 0 && !writers_.has_had_none(open_path_));
@@ -287,6 +346,13 @@ files::Acquaintance InputFiles::acquaintance_with(const job::Input& input) const
 void InputFiles::check(const job::Input& input, double bytes) {
   std::string path;
   const Stamps stamps = stamps_of([&] { return path = path_here(input); });
+  if (held_ && stamps.common != 0 && team_.endpoint().placement().machines() > 1) {
+    held_->note_served();
+    // A dataset is opened by its library.
+    if (bytes > 0 && (input.kind == Kind::file || input.kind == Kind::members)) hand_round();
+  }
+  // A reading tests the shape that was measured.
+  if (bytes > 0) postponed_.erase(input.name());
   Check& last = checks_[input.name()];
   // One in memory is hashed after a reading instead, unless it can have had no writer.
   const bool is_due = host_.saves() && last.bytes_read_since > 0 && !stamps.is_in_memory &&
@@ -298,20 +364,36 @@ void InputFiles::check(const job::Input& input, double bytes) {
   if (stamps.sum == 0) return;  // Whoever needs a file that is gone will say so.
   const Against against =
       submitter_has_other_copy(input) ? Against::submitter_too : Against::machines;
-  if (host_.saves() || stamps.common == 0 || against == Against::submitter_too)
+  owes_hash_ = host_.saves() && held_ && stamps.common != 0 && !stamps.is_in_memory &&
+               against == Against::machines &&
+               hashed_part_of(input) != files::HeldFile::Hashed::nothing;
+  if (owes_hash_) {
+    if (bytes > 0) watch_mappings(team_, path);
+  } else if (host_.saves() || stamps.common == 0 || against == Against::submitter_too) {
     compare(input, path, stamps, against);
+  }
+}
+
+void InputFiles::hand_round() {
+  if (team_.size() == team_.endpoint().placement().machines()) return;
+  if (!siblings_) siblings_.emplace(team_);
+  // Whoever reads it will say what is wrong.
+  if (team_.endpoint().seat() == 0) failure_of([&] { held_->open(); });
+  if (FileDescriptor copy = siblings_->hand_round(held_->descriptor()))
+    held_->adopt(std::move(copy));
 }
 
 /// Hashes the input, which must be as the job first found it.
 void InputFiles::compare(const job::Input& input, const std::string& path, const Stamps& stamps,
                          Against against) {
-  together(team_, [&] {
-    if (host_.saves() && team_.endpoint().seat() == 0) files::watch_mappings(path);
-  });
+  if (host_.saves()) watch_mappings(team_, path);
   job::Input seen = input;
   seen.hash = stamps.common ? hash_as_one(input, path) : hash_each_copy(input, path);
   if (against == Against::submitter_too) compare_with_submitters(seen);
-  if (!host_.saves()) return;
+  if (host_.saves()) accept(seen);
+}
+
+void InputFiles::accept(const job::Input& seen) {
   if (const job::Input* earlier = job::contradiction(inputs_, seen)) throw files::Changed(*earlier);
   if (!add(seen)) return;
   if (held_ && held_->is_on_trust()) never_tested_.insert(seen.name());
@@ -341,17 +423,50 @@ void InputFiles::compare_with_submitters(const job::Input& seen) {
 std::uint64_t InputFiles::hash_as_one(const job::Input& input, const std::string& path) {
   const bool trusts = held_ && files::lists_checksums(input);
   if (trusts) held_->set_on_trust(true);
+  const std::int64_t chunks =
+      held_ ? collectives::max_of_all(team_, held_->hash().all_chunks()) : 0;
+  const files::ChunkHashes known = chunks > 0 ? hashes_in_own_share(chunks) : files::ChunkHashes();
   const auto share = [&]() -> std::uint64_t {
     if (trusts)
       return team_.rank() == 0 ? files::hash_if_intact(input, path, acquaintance_with(input)) : 0;
     const files::Share own{team_.rank(), team_.size()};
-    if (const auto file = held_ && !input.is_part_of_file() ? held_->open() : std::nullopt) {
-      const std::int64_t chunks = files::hashed_chunks_in(file->size());
-      return files::hash_chunks(*file, own.begin(chunks), own.end(chunks));
+    // Rank 0 adds a dataset's shape.
+    if (chunks > 0 && own.index > 0 && std::ssize(known) == own.end(chunks) - own.begin(chunks)) {
+      std::uint64_t sum = 0;
+      for (const auto& [chunk, hash] : known) sum += hash;
+      return sum;
     }
-    return files::hash_share(input, path, acquaintance_with(input), own);
+    if (const auto file = held_ && !input.is_part_of_file() ? held_->open() : std::nullopt) {
+      const std::int64_t all = files::hashed_chunks_in(file->size());
+      return files::hash_chunks(*file, own.begin(all), own.end(all), known);
+    }
+    return files::hash_share(input, path, acquaintance_with(input), own, known);
   };
   return combine_together(team_, share, std::bind_front(files::join_shares, input));
+}
+
+/// Several workers may have read a chunk, or none. So each hash goes to the one whose share it is.
+files::ChunkHashes InputFiles::hashes_in_own_share(std::int64_t chunks) {
+  struct Entry {
+    std::int64_t chunk;
+    std::uint64_t hash;
+  };
+  std::map<int, std::vector<Entry>> lists;
+  for (const auto& [chunk, hash] : held_->hash().hashes()) {
+    const auto is_before = [&, chunk = chunk](int rank) {
+      return files::Share{rank, team_.size()}.end(chunks) <= chunk;
+    };
+    const auto ranks = std::views::iota(0, team_.size() - 1);
+    lists[std::ranges::partition_point(ranks, is_before) - ranks.begin()].push_back({chunk, hash});
+  }
+  std::vector<collectives::Parcel> parcels;
+  parcels.reserve(lists.size());
+  for (const auto& [rank, list] : lists)
+    parcels.push_back(collectives::Parcel::of(Rank(rank), list));
+  files::ChunkHashes known;
+  for (const collectives::Parcel& parcel : collectives::all_to_all(team_, std::move(parcels)))
+    for (const Entry& entry : parcel.as<Entry>()) known.emplace(entry.chunk, entry.hash);
+  return known;
 }
 
 /// Throws unless all the copies are alike. A machine without one counts only at the first reading.

@@ -14,6 +14,7 @@
 #include "base/job/host.h"
 #include "comm/collectives/team.h"
 #include "data/dense/borrowers.h"
+#include "data/dense/siblings.h"
 
 namespace tessel::dense {
 
@@ -26,9 +27,10 @@ namespace tessel::dense {
 /// the whole of its own. For the machines that have none, the submitter hashes its file, and lends
 /// it.
 ///
-/// One worker of each machine asks the file server about the file, and the others only open it. A
-/// sparse .npz that all see is not read for its hash: that is taken from the checksums that it
-/// lists, which the reading then tests (`ArrayFiles::test_checksums`).
+/// One worker of each machine opens the file, and hands it to the others. A file that all see is
+/// not read for its hash. That is taken from the bytes as they are read (read_hash.h), or for a
+/// sparse .npz from the checksums that it lists, which the reading then tests
+/// (`ArrayFiles::test_checksums`).
 class InputFiles {
  public:
   /// Paths on this machine, by names that are the same on all.
@@ -62,6 +64,13 @@ class InputFiles {
   bool was_disturbed();
   /// To be called after each reading. Throws if the input was changed in between.
   void close();
+  /// In its place, after only a header was read. The hash is then left to the reading that is
+  /// likely to follow. If none does, `hash_postponed` calls `again`, which must repeat all from
+  /// `open`.
+  void close_for_now(std::function<void()> again);
+  bool has_postponed() const { return !postponed_.empty(); }
+  /// To be called before any line, file or save can rest on such a header.
+  void hash_postponed();
 
   /// Takes in an input that was read without this class. Sends nothing.
   void adopt(const job::Input& input);
@@ -89,7 +98,9 @@ class InputFiles {
   void learn(job::Inputs saved, const std::function<job::Inputs()>& known_inputs);
   std::string machine_of(Rank rank);
   std::string path_here(const job::Input& input) const;
-  Stamps stamps_of(const std::function<std::string()>& path);
+  Stamps stamps_of(const std::function<std::string()>& path, files::Glance how = {});
+  Stamps look_at(const std::function<std::string()>& path, files::Glance how);
+  void hand_round();
   job::Input identify(const files::Location& location, const std::string& path);
   files::Acquaintance acquaintance_with(const job::Input& input) const;
   /// Returns whether it is new.
@@ -100,9 +111,11 @@ class InputFiles {
   void check(const job::Input& input, double bytes);
   void compare(const job::Input& input, const std::string& path, const Stamps& stamps,
                Against against = Against::machines);
+  void accept(const job::Input& seen);
   bool submitter_has_other_copy(const job::Input& input);
   void compare_with_submitters(const job::Input& seen);
   std::uint64_t hash_as_one(const job::Input& input, const std::string& path);
+  files::ChunkHashes hashes_in_own_share(std::int64_t chunks);
   std::uint64_t hash_each_copy(const job::Input& input, const std::string& path);
 
   collectives::Team& team_;
@@ -123,6 +136,9 @@ class InputFiles {
   std::string open_path_;
   std::shared_ptr<files::HeldFile> held_;  // Of the open input, unless it is borrowed.
   std::set<std::string> never_tested_;     // The names of those whose first hash is still on trust.
+  bool owes_hash_ = false;                 // Of the open input.
+  std::multimap<std::string, std::function<void()>> postponed_;  // By name.
+  std::optional<Siblings> siblings_;
 };
 
 }  // namespace tessel::dense

@@ -30,8 +30,7 @@ Output::Output(collectives::Team& team, const files::Location& location,
       std::max<std::int64_t>(1, files::packed_bytes(files::element_of(declared.element)));
   writers_ = team.size();
   if (options.dense)
-    writers_ = int(std::clamp<std::int64_t>(
-        files::volume(declared.shape) * item_bytes / bytes_a_writer, 1, writers_));
+    writers_ = streams_for(team, files::volume(declared.shape) * item_bytes / bytes_a_writer);
   const int spacing = team.size() / writers_;
   const auto writes = [&] {
     return team.rank() % spacing == 0 && team.rank() / spacing < writers_;

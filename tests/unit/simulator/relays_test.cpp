@@ -109,6 +109,16 @@ TEST(Relays, ACoordinatorOfAThousandTalksToAHundred) {
   EXPECT_LE(job.cluster.network.connections_of(heir), 150);
 }
 
+TEST(Relays, TheCoordinatorOfALargeJobWorksOnlyIfNoOtherSpareIsLeft) {
+  Rehearsal job(40, 3);
+  for (int losses = 0; losses <= 3; ++losses) {
+    ASSERT_TRUE(job.await(Kind::saved));
+    EXPECT_EQ(std::ranges::count(job.cluster.holders(), job.coordinator()), losses == 3);
+    job.kill(job.cluster.holders()[7 + losses]);
+    ASSERT_TRUE(losses == 3 || job.await(Kind::resumed));
+  }
+}
+
 TEST(Relays, ARelayThatIsLostTakesNoOtherMachineWithIt) {
   for (const bool is_silent : {false, true}) {
     for (const int seat : {2, 200}) {  // A relay, and a machine behind one.

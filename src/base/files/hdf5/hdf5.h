@@ -21,8 +21,10 @@ struct DatasetPlace {
 };
 DatasetPlace place_of_dataset(const Location& location);
 
+inline constexpr std::int64_t kHashedValueBytes = 8 << 20;  // Of a chunk of the hash below.
 /// As `hash_share`, of the dataset's shape and values.
-std::uint64_t hash_hdf5_values(const Location& location, Share share);
+std::uint64_t hash_hdf5_values(const Location& location, Share share,
+                               const std::map<std::int64_t, std::uint64_t>& known = {});
 /// The same for an output, as it was when it was staged. Merging may have given it other marks,
 /// longer neighbours or other integers. Their type is taken to be the one that gives `expected`.
 /// `is_netcdf` goes by the output's name.

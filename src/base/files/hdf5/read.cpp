@@ -6,6 +6,7 @@
 #include "base/files/formats/netcdf_packing.h"
 #include "base/files/hdf5/hdf5.h"
 #include "base/files/hdf5/requests.h"
+#include "base/files/held_file.h"
 #include "base/files/lender.h"
 #include "base/files/strided.h"
 #include "base/hash.h"
@@ -29,6 +30,8 @@ class Hdf5Source : public BufferedSource {
       if (field.offset > element.bytes ||
           std::size_t(field.number.bytes) > element.bytes - field.offset)
         throw Malformed("expected a sound type, but found a field that lies outside its record");
+    // Otherwise the values that are read differ from those that are hashed.
+    if (packing_.empty() && !element.is_record() && location.grown.empty()) held_ = location.held;
   }
 
   void read_box(const View& view, const Box& box, const Converter& converter, std::byte* out,
@@ -51,18 +54,22 @@ class Hdf5Source : public BufferedSource {
   }
 
   /// Hashes only the elements' numbers, since the library gives text as pointers.
-  std::uint64_t hash_values(Share share, const std::optional<Type>& as = {}) {
+  std::uint64_t hash_values(Share share, const std::optional<Type>& as,
+                            const ChunkHashes& known = {}) {
     const Element hashed = as ? element_of(*as) : element;
     const std::optional<Converter> widen =
         as ? std::optional(Converter(element, *as)) : std::nullopt;
     const std::int64_t count = volume(shape);
-    const std::int64_t step =
-        std::max<std::int64_t>(1, kBufferBytes / std::max<std::size_t>(hashed.bytes, 1));
+    const std::int64_t step = values_a_chunk(hashed);
     encoding::Writer header;
     header(shape, hashed, packing_);
     std::uint64_t sum = share.index == 0 ? hash_text(header.bytes) : 0;
     const std::int64_t chunks = (count + step - 1) / step;
     for (std::int64_t i = share.begin(chunks); i < share.end(chunks); ++i) {
+      if (const auto found = known.find(i); found != known.end()) {
+        sum += found->second;
+        continue;
+      }
       Hasher hasher(i);
       for (const Box& box : boxes_of_run(shape, i * step, std::min(step, count - i * step))) {
         const std::string_view stored = bytes_of(box);
@@ -82,7 +89,26 @@ class Hdf5Source : public BufferedSource {
 
  private:
   std::span<const std::byte> elements_of(const Box& box) override {
-    return std::as_bytes(std::span(bytes_of(box)));
+    const auto elements = std::as_bytes(std::span(bytes_of(box)));
+    if (ReadHash* hash = held_ ? held_->hash_of(HeldFile::Hashed::values) : nullptr)
+      add_if_one_run(*hash, box, elements);
+    return elements;
+  }
+
+  static std::int64_t values_a_chunk(const Element& hashed) {
+    return std::max<std::int64_t>(1, kHashedValueBytes / std::max<std::size_t>(hashed.bytes, 1));
+  }
+
+  void add_if_one_run(ReadHash& hash, const Box& box, std::span<const std::byte> elements) const {
+    std::int64_t first = 0, last = 0;
+    for (std::size_t d = 0; d < shape.size(); ++d) {
+      first = first * shape[d] + box.begin[d];
+      last = last * shape[d] + box.begin[d] + box.count[d] - 1;
+    }
+    if (last - first + 1 != volume(box.count)) return;
+    const std::int64_t count = volume(shape), step = values_a_chunk(element);
+    const auto bytes = std::int64_t(element.bytes);
+    hash.add({count * bytes, step * bytes, (count + step - 1) / step}, first * bytes, elements);
   }
 
   std::string_view bytes_of(const Box& box) {
@@ -93,6 +119,7 @@ class Hdf5Source : public BufferedSource {
   }
 
   Hdf5Process library_;
+  std::shared_ptr<HeldFile> held_;
   bool unpacks_;
   std::string packing_;
 };
@@ -155,8 +182,8 @@ std::vector<std::string> aliases_among(const Location& location,
   return {};
 }
 
-std::uint64_t hash_hdf5_values(const Location& location, Share share) {
-  return Hdf5Source(location, /*unpack=*/false).hash_values(share);
+std::uint64_t hash_hdf5_values(const Location& location, Share share, const ChunkHashes& known) {
+  return Hdf5Source(location, /*unpack=*/false).hash_values(share, std::nullopt, known);
 }
 
 std::uint64_t hash_as_staged(const Location& location, bool is_netcdf, Share share,

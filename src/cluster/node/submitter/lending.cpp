@@ -229,8 +229,7 @@ Answer answer_about_input(const job::Job& job, const Heading& heading) {
     return answer_with(files::input_at(location, path, heading.acquaintance));
   if (heading.verb == Verb::cube_of_segy)
     return answer_with(files::cube_of_segy(open_to_lend(job, path)));
-  files::date_mapped_writes(path);
-  const files::Stamp stamp = files::stamp_of(path);
+  const files::Stamp stamp = files::stamp_of(path, {.dates_mapped_writes = true});
   if (heading.verb == Verb::stamp_of) return answer_with(stamp);
   if (heading.verb == Verb::checksum)
     return answer_with(
