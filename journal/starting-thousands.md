@@ -69,3 +69,7 @@ The cost is for each message, so bundles are enough; see [the shared design](con
 - A follower that is missing from a round gets the next heartbeat straight, and answers straight. That must happen before `ticks::overdue`, or a dead parent has all its children probed. `Follower::last_heartbeat` is the place to decide it.
 - A takeover is a handshake and six messages for each machine, and only the tree can spare the handshake. The heir would invite the old roster's first level, and each of those its children, with `Join` and `Promise` bundled on the way up.
   But then the coordinator has no connection whose closing tells it of a killed machine. The parent must send that as an alarm, and `status` and `End` must go by the tree too. That is the large step, and it needs the simulator's partitions.
+
+## On separate machines
+**The question.** On one host 250 nodes starve one another, and a frozen process still acknowledges its packets. Do a start, a silent loss and a takeover stay quick when each node has a core and a kernel of its own,
+and when most of them are reached through [relays](relays.md)? The smallest cluster that shows it has several relays with full families: 250 machines of one core, for a few minutes.

@@ -16,8 +16,8 @@ from many_machines import PROGRAM
 from support import Tessel, events_in, wait_until, yardstick
 
 WIDTH = 128  # Of the grid whose files are counted.
-NODES = 64  # Machines, while the coordinator is timed.
-TRACED = "open,openat,statx,read,pread64,preadv,write,pwrite64,pwritev,fsync,fdatasync"
+NODES = 200  # Machines, while the coordinator is timed. Its fixed costs are spread over them, which overstates a larger job's.
+TRACED = "connect,open,openat,access,renameat,statx,read,pread64,preadv,write,pwrite64,pwritev,fsync,fdatasync"
 
 
 def traced_calls(folder: Path) -> Iterator[tuple[str, str, int]]:
@@ -27,13 +27,27 @@ def traced_calls(folder: Path) -> Iterator[tuple[str, str, int]]:
             yield name, arguments, int(result)
 
 
+def is_request(name: str, arguments: str) -> bool:
+    return "AT_STATX_FORCE_SYNC" in arguments or name in ("access", "renameat") or (name.startswith("open") and "O_PATH" not in arguments)
+
+
+def requests_of_a_starting_node(logs: Path, job: Path) -> float:
+    """To the job's directory, by a node's main thread, until it calls another process."""
+    counts = []
+    for log in logs.iterdir():
+        text = log.read_text(errors="replace")
+        if f"{job}/keys/job.key" in text and f"{job}/scratch/" in text and f"{job}/nodes" not in text:
+            calls = re.findall(r"^(\w+)\((.*)\) += ", text.partition("\nconnect(")[0], re.M)
+            counts.append(sum(is_request(*call) and str(job) in call[1] and "/scratch" not in call[1] for call in calls))
+    return statistics.median(counts)
+
+
 def size_of(folder: Path) -> int:
     return sum(path.stat().st_size for path in folder.iterdir() if path.is_file())
 
 
 def file_calls(tessel: Tessel, inputs: Path, machines: int, workers: int, iterations: int) -> Counter[str]:
-    """Of one run of the main job. A request is an open or a forced stat of anything on the file server, which begins
-    three folders above `inputs`."""
+    """Of one run of the main job. The file server begins three folders above `inputs`."""
     folder = tessel.directory / f"{workers}-on-{machines}"
     shared = inputs.parents[2]
     logs, outputs, events = folder / "calls", inputs.with_name(f"outputs-{folder.name}"), folder / "events"
@@ -41,6 +55,7 @@ def file_calls(tessel: Tessel, inputs: Path, machines: int, workers: int, iterat
     tessel(*yardstick.command(inputs, outputs, 1, iterations), "-n", workers, "--simulate-machines", machines, "--job", folder / "job",
            "--events", events, prefix=["strace", "-ff", "--seccomp-bpf", "-y", "-s", "0", "-o", logs / "of", "-e", f"trace={TRACED}"])
     counts = Counter(saves=len(events_in(events, "saved")), output_bytes=size_of(outputs))
+    counts["requests_of_a_starting_node"] = round(requests_of_a_starting_node(logs, folder / "job"))
     for name, arguments, result in traced_calls(logs):
         place = "outputs" if str(outputs) in arguments else "inputs" if str(shared) in arguments else ""
         if "/job/scratch/" in arguments:
@@ -48,7 +63,7 @@ def file_calls(tessel: Tessel, inputs: Path, machines: int, workers: int, iterat
             counts["scratch_syncs"] += "sync" in name
         elif place and "read" in name:
             counts[f"read_of_{place}"] += max(result, 0)
-        elif place and ("AT_STATX_FORCE_SYNC" in arguments or (name.startswith("open") and "O_PATH" not in arguments)):
+        elif place and is_request(name, arguments):
             counts[f"requests_for_{place}"] += 1
     return counts
 
@@ -58,6 +73,7 @@ def count_files(tessel: Tessel) -> dict[str, float]:
     base, more_workers, more_machines = (file_calls(tessel, inputs, *shape, 2) for shape in ((2, 2), (2, 10), (10, 10)))
     saving = file_calls(tessel, inputs, 2, 4, 99)
     counts = {
+        "requests_of_a_starting_node": more_machines["requests_of_a_starting_node"],
         "input_readings": base["read_of_inputs"] / size_of(inputs),
         "output_readings": base["read_of_outputs"] / base["output_bytes"],
         "saved_bytes_a_cell": (saving["scratch_bytes"] - base["scratch_bytes"]) / saving["saves"] / WIDTH**3,

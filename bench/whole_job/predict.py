@@ -26,6 +26,7 @@ from rays import NONZEROS_A_CELL, Survey
 from support import Tessel
 
 BYTES_A_NONZERO = 12  # In the file.
+MOST_STREAMS = 512  # Writers of a file, unless there are more machines: `streams_for` in data/dense/file_order.cpp.
 MOST_LOST = 50  # Iterations, by promise 3. A histogram is made as often.
 
 
@@ -82,7 +83,10 @@ class Model:
 
     def requests(self, place: str) -> float:
         name = f"requests_for_{place}"
-        return self.site.machines * (self.site.workers * self.counts[f"{name}_a_worker"] + self.counts[f"{name}_a_machine"])
+        workers = self.site.machines * self.site.workers
+        if place == "outputs":  # In the small jobs each further worker is a further writer.
+            workers = min(workers, max(self.site.machines, MOST_STREAMS))
+        return workers * self.counts[f"{name}_a_worker"] + self.site.machines * self.counts[f"{name}_a_machine"]
 
     def reading(self) -> Term:
         site, nonzeros, readings = self.site, NONZEROS_A_CELL * self.cells, self.counts["input_readings"]
@@ -94,13 +98,13 @@ class Model:
     def command(self) -> list[Term]:
         site, counts = self.site, self.counts
         requests = self.requests("inputs") + self.requests("outputs")
-        a_worker, a_machine = (counts[f"requests_for_inputs_a_{one}"] + counts[f"requests_for_outputs_a_{one}"] for one in ("worker", "machine"))
+        joining_s = counts["start_s_a_machine"] + counts["requests_of_a_starting_node"] / site.requests_a_s
         written_s = 8 * self.cells / (1e9 * site.files_gb_s)
         histograms_s = site.iterations / MOST_LOST * site.histogram_ms / 1e3
         return [
-            Term("start", site.launch_s + site.restart_s + site.machines * counts["start_s_a_machine"], site.launch_s,
-                 f"{1e3 * counts['start_s_a_machine']:.2f} ms of the coordinator for each machine"),
-            Term("opens", requests / site.requests_a_s, 0, f"{a_worker:.3g} for each worker, and {a_machine:.3g} more for each machine"),
+            Term("start", site.launch_s + site.restart_s + site.machines * joining_s, site.launch_s,
+                 f"{1e3 * counts['start_s_a_machine']:.2f} ms of the coordinator and {counts['requests_of_a_starting_node']:.0f} requests for each machine"),
+            Term("opens", requests / site.requests_a_s, 0, f"{requests / site.machines:.3g} requests for each machine"),
             self.reading(),
             Term("iterations", site.iterations * self.iteration_s + histograms_s, site.iterations * site.sweep_s,
                  f"{1e3 * self.iteration_s:.2f} ms each, and {histograms_s:.1f} s of histograms"),

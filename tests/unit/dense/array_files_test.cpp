@@ -119,7 +119,12 @@ TEST_P(ArrayFilesTest, TheHostHearsAHashThatIgnoresTheProcessCount) {
   testing::run_workers(GetParam(), [&](Team& team) {
     QuietHost host(true);
     const job::Job job;
-    InputFiles(team, job, host).open(file("x.npy"));
+    InputFiles inputs(team, job, host);
+    // The workers' readings overlap, and leave gaps.
+    files::Reader reader(inputs.open(file("x.npy"), "", 8e6), declared(Region::of({1'000'000})));
+    Bytes part(8 * 200'000);
+    reader.read_run(150'000 * team.rank(), 200'000, part.data());
+    inputs.close();
     if (team.rank() != 0) return;
     EXPECT_EQ(host.hashes[file("x.npy").path], files::hash_share(file("x.npy").path));
   });
