@@ -32,6 +32,7 @@ fn above(i, j: int) -> int {{
   return top[j]
 }}
 fn old(i, j: int) = a[i, j]
+fn put<R>(inout table: [R] int, i, j, value: int) {{ if value % 7 != 0 {{ table[i, j] = value }} }}
 """
 # Each gives loops, the subscripts that they store at, and the signs of the ways in which they go.
 ORDERS = [
@@ -69,7 +70,8 @@ def nest(draw):
     def other():
         return draw.choice(["left[i - 2]", "top[j + 1]", "weight[i + 1, j - 3]", "weight[j, i]", "score[left[i] % 5, top[j] % 5]", "above(i, j)", "t"])
 
-    stores = [f"{name}[i, j] = ({neighbour()} + 3 * {neighbour()} + 7 * {neighbour()} + {other()}) % 1009" for name in stored]
+    form = "put({}, i, j, {})" if "[k in" not in loops and draw.random() < 0.3 else "{}[i, j] = {}"
+    stores = [form.format(name, f"({neighbour()} + 3 * {neighbour()} + 7 * {neighbour()} + {other()}) % 1009") for name in stored]
     return loops.format("; ".join(f"if {other()} % 4 != 0 {{ {store} }}" if draw.random() < 0.2 else store for store in stores))
 
 
@@ -77,7 +79,7 @@ def nest(draw):
 def test_against_the_interpreter(tessel, seed):
     draw = random.Random(seed)
     large = seed % 3 == 0
-    sizes = {"n": draw.randint(9, 30) * (9 if large else 1), "m": draw.randint(9, 30) * (9 if large else 1), "first": draw.choice([0, 4, -3])}
+    sizes = {"n": draw.randint(9, 30) * (6 if large else 1), "m": draw.randint(9, 30) * (6 if large else 1), "first": draw.choice([0, 4, -3])}
     program = tessel.write("\n".join([
         HEAD.format(**sizes),
         "iterate t in 0..3 {",
@@ -104,7 +106,7 @@ def test_the_earliest_trip_as_written_is_blamed(tessel, order):
 
 @pytest.mark.parametrize("order", [5, 7, 8])
 def test_only_edges_travel_and_no_trip_is_a_step(tessel, order):
-    loops = ORDERS[order][0].format("a[i, j] = (a[i - way, j] + a[i, j - way] + top[j]) % 1009")
+    loops = ORDERS[order][0].format("a[i, j] = (old(i - way, j) + a[i, j - way] + top[j]) % 1009")
     program = tessel.write(HEAD.format(n=400, m=400, first=0) + f"""iterate t in 0..2 {{
       let (way, start) = if t % 2 == 0 then (1, 0) else (-1, m - 1)
       {loops}

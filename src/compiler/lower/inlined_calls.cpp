@@ -50,6 +50,103 @@ class Returns {
   Expr result_, has_returned_;
 };
 
+constexpr std::size_t kMostNodes = 20'000;  // Of all that is written out for one loop.
+
+/// Gives the body variables of its own, and says so in `meanings`, which the caller must apply.
+void renew_variables(Builder& builder, tree::Block& body, std::map<VariableId, Expr>& meanings,
+                     std::set<VariableId>& made) {
+  const auto renew = [&](VariableId& id) {
+    const tree::Variable old = builder.program.source.variables[id];
+    if (!meanings.contains(id))
+      meanings[id] = builder.read(*made.insert(builder.new_local(old.name, old.type)).first);
+    id = VariableId(meanings.at(id).id);
+  };
+  for_each_statement(body, [&](tree::Stmt& stmt) {
+    if (auto* declare = std::get_if<tree::Declare>(&stmt.node)) renew(declare->variable);
+    if (auto* loop = std::get_if<tree::Loop>(&stmt.node); loop && loop->counter)
+      renew(loop->counter->variable);
+    if (auto* call = std::get_if<tree::Call>(&stmt.node); call && call->result)
+      renew(*call->result);
+  });
+}
+
+class ProcedureInliner {
+ public:
+  ProcedureInliner(Builder& builder, const tree::Program& source)
+      : builder_(builder), source_(source) {}
+
+  void write_out(tree::Block& code) {
+    for (tree::Stmt& stmt : std::exchange(code, {})) {
+      if (auto* branch = std::get_if<tree::If>(&stmt.node))
+        for (tree::Block* arm : {&branch->then, &branch->otherwise}) write_out(*arm);
+      if (auto* loop = std::get_if<tree::Loop>(&stmt.node))
+        for (tree::Block* part : {&loop->prelude, &loop->body}) write_out(*part);
+      const auto* call = std::get_if<tree::Call>(&stmt.node);
+      if (call && can_write_out(*call))
+        std::ranges::move(body_of(*call, stmt.span), std::back_inserter(code));
+      else
+        code.push_back(std::move(stmt));
+    }
+  }
+
+  std::map<Span, std::string> names;
+
+ private:
+  bool can_write_out(const tree::Call& call) const {
+    const tree::Block& body = source_.functions[call.function].body;
+    return nodes_ <= kMostNodes && !call.result_array && !under_way_.contains(call.function) &&
+           !tree::has_statement<tree::DeclareArray>(body) &&
+           !tree::has_statement<tree::Ask>(body) && !tree::has_statement<tree::Measure>(body);
+  }
+
+  tree::Block body_of(const tree::Call& call, Span span) {
+    tree::Function function = source_.functions[call.function];
+    tree::Block code;
+    for (const VariableId parameter : function.parameters)
+      code.push_back({tree::Declare{parameter}, span});
+    std::ranges::move(function.body, std::back_inserter(code));
+    std::map<VariableId, Expr> meanings;
+    std::set<VariableId> made;
+    renew_variables(builder_, code, meanings, made);
+    const auto pass = [&](std::uint32_t& id, Span place) {
+      const auto found = std::ranges::find(function.array_parameters, tree::ArrayId(id));
+      if (found == function.array_parameters.end()) return;
+      if (place != Span{}) names.try_emplace(place, source_.arrays[*found].name);
+      id = call.arrays[found - function.array_parameters.begin()].value;
+    };
+    rewrite(code, [&](Expr& part) {
+      ++nodes_;
+      if (part.op == Op::element || part.op == Op::region_of)
+        pass(part.id, part.op == Op::element ? part.span : Span{});
+      if (part.op == Op::variable && meanings.contains(VariableId(part.id)))
+        part.id = meanings.at(VariableId(part.id)).id;
+    });
+    for_each_statement(code, [&](tree::Stmt& stmt) {
+      if (auto* store = std::get_if<tree::Parallel>(&stmt.node))
+        pass(store->array.value, stmt.span);
+      if (auto* inner = std::get_if<tree::Call>(&stmt.node))
+        for (tree::ArrayId& array : inner->arrays) pass(array.value, {});
+    });
+    for (std::size_t i = 0; i < call.values.size(); ++i)
+      std::get<tree::Declare>(code[i].node).value = call.values[i];
+
+    under_way_.insert(call.function);
+    write_out(code);
+    under_way_.erase(call.function);
+    const Expr has_returned = builder_.read(builder_.new_local("", Type::boolean()));
+    tree::Block all{{tree::Declare{VariableId(has_returned.id), boolean(false)}, span}};
+    if (call.result) all.push_back({tree::Declare{*call.result}, span});
+    const Returns returns(call.result ? builder_.read(*call.result) : Expr(), has_returned);
+    std::ranges::move(returns.remove_from(std::move(code), false), std::back_inserter(all));
+    return all;
+  }
+
+  Builder& builder_;
+  const tree::Program& source_;
+  std::set<tree::FunctionId> under_way_;
+  std::size_t nodes_ = 0;
+};
+
 class Inliner {
  public:
   Inliner(Builder& builder, std::set<VariableId>& locals) : builder_(builder), locals_(locals) {}
@@ -84,8 +181,6 @@ class Inliner {
   bool is_short() const { return nodes_ <= kMostNodes; }
 
  private:
-  static constexpr std::size_t kMostNodes = 20'000;
-
   bool calls(const Expr& expr) const { return is_short() && contains(expr, is_call_of_tables); }
 
   Expr declare(const std::string& name, const Type& type, std::optional<Expr> value, Span span,
@@ -186,12 +281,7 @@ class Inliner {
   /// Gives the body variables of its own, and the caller's arrays.
   void rename(tree::Block& body, std::map<VariableId, Expr>& meanings,
               const std::map<std::uint32_t, ArrayId>& arrays) {
-    const auto renew = [&](VariableId& id) {
-      const tree::Variable old = builder_.program.source.variables[id];
-      if (!meanings.contains(id))
-        meanings[id] = builder_.read(*locals_.insert(builder_.new_local(old.name, old.type)).first);
-      id = VariableId(meanings.at(id).id);
-    };
+    renew_variables(builder_, body, meanings, locals_);
     const auto rename_part = [&](Expr& part) {
       if (part.op == Op::element) part.id = arrays.at(part.id).value;
       if (part.op == Op::multiply && !part.type.is_integer())
@@ -202,11 +292,6 @@ class Inliner {
         part = meanings.at(VariableId(part.id));
       fold_constants(part);
     };
-    for_each_statement(body, [&](tree::Stmt& stmt) {
-      if (auto* declare = std::get_if<tree::Declare>(&stmt.node)) renew(declare->variable);
-      if (auto* loop = std::get_if<tree::Loop>(&stmt.node); loop && loop->counter)
-        renew(loop->counter->variable);
-    });
     rewrite(body, rename_part);
   }
 
@@ -216,6 +301,13 @@ class Inliner {
 };
 
 }  // namespace
+
+std::map<Span, std::string> inline_procedures(Builder& builder, const tree::Program& source,
+                                              tree::Block& code) {
+  ProcedureInliner inliner(builder, source);
+  inliner.write_out(code);
+  return std::move(inliner.names);
+}
 
 bool inline_calls_of_tables(Builder& builder, tree::Block& code, std::set<VariableId>& locals) {
   if (!contains(code, is_call_of_tables)) return true;

@@ -7,6 +7,7 @@
 #include "base/thresholds.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/walk.h"
+#include "compiler/lower/inlined_calls.h"
 #include "compiler/lower/legs.h"
 #include "compiler/lower/one_index.h"
 #include "compiler/lower/recurrences.h"
@@ -443,11 +444,14 @@ tree::Block StatementLowering::with_names_of_ir(tree::Block loops) {
 StatementLowering::Attempt StatementLowering::try_private_loop(
     std::span<const tree::Stmt> statements, const std::set<ArrayId>& cleared) {
   Attempt made;
-  if (!is_plain({statements.begin(), statements.end()})) return made;
+  tree::Block loops(statements.begin(), statements.end());
+  const std::map<Span, std::string> names = inline_procedures(builder_, source_, loops);
+  if (!is_plain(loops)) return made;
   const Otherwise otherwise = count_written_out(std::get<tree::Loop>(statements[0].node))
                                   ? Otherwise::written_out
                                   : Otherwise::in_step;
-  const tree::Block loops = with_names_of_ir({statements.begin(), statements.end()});
+  loops = with_names_of_ir(std::move(loops));
+  for (const auto& [place, name] : names) builder_.program.names_as_written[place] = name;
   const auto attempt = [&](const std::function<std::optional<PrivateLoop>()>& make) {
     std::optional<PrivateLoop> loop;
     Block before = builder_.collect([&] { loop = make(); });
