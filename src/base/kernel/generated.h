@@ -180,6 +180,13 @@ inline bool may_be_run(const int64_t* keys) {
           (keys[3 * kStrip / 4] ^ keys[0]) | (keys[kStrip - 1] ^ keys[0])) == 0;
 }
 
+/// Whether most of a strip's keys are the one before, as sorted keys are.
+inline bool has_segments(const int64_t* keys) {
+  int repeats = 0;
+  for (int j = 0; j < kStrip; j += kStrip / 8) repeats += keys[j] == keys[j + 1];
+  return repeats >= 6;
+}
+
 /// How many keys in a row are the first one, in whole vectors; or 0 if not about kLeast are.
 template <int kLeast>
 inline int64_t length_of_run(const int64_t* keys, int64_t count) {

@@ -331,16 +331,30 @@ class ReducerWriter {
     return code;
   }
 
+  /// Takes the elements from `i` to `end`. While the key stays the same its state is in registers,
+  /// which changes no bit. `on_new_key` comes before that is loaded.
+  std::string take_segments(const std::string& on_new_key) const {
+    return fmt::format(
+        "while (i < end) {{\nconst uint64_t slot = slots[i];\n{}State state = "
+        "((State*)states)[slot];\n"
+        "do {{\n{}}} while (++i < end && uint64_t(slots[i]) == slot);\n((State*)states)[slot] = "
+        "state;\n}}\n",
+        on_new_key, step("accumulate_alone", "state" + inputs("i")));
+  }
+
   /// Neighbours often have one key, as a row's elements or sorted data do. One by one, each would
   /// wait for the one before. So a long run goes into lanes, and meets the key's state once.
   std::string take_while_ready() const {
-    const auto one_by_one = [&](const char* end) {
-      return fmt::format(
-          "#pragma GCC unroll {}\nfor (; i < {}; ++i) {{\nconst uint64_t slot = slots[i];\n"
-          "if (!ready[slot / tk::kKeysPerGroup]) [[unlikely]] return i;\n{}}}\n",
-          flat_ ? 4 : 1, end, take_at("slot"));
-    };
-    if (!takes_runs()) return "int64_t i = first;\n" + one_by_one("count") + "return count;\n";
+    const std::string unless_ready =
+        "if (!ready[slot / tk::kKeysPerGroup]) [[unlikely]] return i;\n";
+    std::string one_by_one = fmt::format(
+        "#pragma GCC unroll {}\nfor (; i < end; ++i) {{\nconst uint64_t slot = slots[i];\n{}{}}}\n",
+        flat_ ? 4 : 1, unless_ready, take_at("slot"));
+    if (flat_)
+      one_by_one.insert(0, "if (end - i >= tk::kStrip && tk::has_segments(slots + i))\n" +
+                               take_segments(unless_ready));
+    if (!takes_runs())
+      return "int64_t i = first;\nconst int64_t end = count;\n" + one_by_one + "return count;\n";
     const Lanes lanes(writer_, id_);
     return fmt::format(
         "for (int64_t i = first; i < count;) {{\n"
@@ -351,8 +365,8 @@ class ReducerWriter {
         "for (const int64_t stop = i + run; i < stop; i += tk::kLanes)\n{fill}{close}}}\nreturn "
         "count;\n",
         "least"_a = shortest_line_for_lanes(writer_.program.source, reduction_),
-        "one_by_one"_a = one_by_one("end"), "type"_a = writer_.type(lanes.type()),
-        "open"_a = lanes.open(), "fill"_a = each_lane(lanes.accumulate("lanes", inputs("i + l"))),
+        "one_by_one"_a = one_by_one, "type"_a = writer_.type(lanes.type()), "open"_a = lanes.open(),
+        "fill"_a = each_lane(lanes.accumulate("lanes", inputs("i + l"))),
         "close"_a = lanes.close_by_halves());
   }
 
@@ -369,14 +383,21 @@ class ReducerWriter {
     if (info.only_counts)
       take = step("count", "counts + slots[i] * (sizeof(State) / 8)" + inputs("i"));
     const auto mask = mask_of(reduction_);
+    const std::string segments =
+        is_keyed && flat_ && !mask && !info.only_counts
+            ? fmt::format(
+                  "if (tk::has_segments(slots + first)) {{\nint64_t i = first;\nconst int64_t end "
+                  "= first + tk::kStrip;\n{}}} else\n",
+                  take_segments(""))
+            : "";
     const std::string each_element =
         mask ? each_kept(*mask)
-             : fmt::format(
-                   "#pragma GCC unroll {}\nfor (int64_t j = 0; j < tk::kStrip; ++j) {{\n"
-                   "const int64_t i = first + j;\n",
-                   updates_little() ? 8
-                   : flat_          ? 4
-                                    : 1);
+             : segments + fmt::format(
+                              "#pragma GCC unroll {}\nfor (int64_t j = 0; j < tk::kStrip; ++j) {{\n"
+                              "const int64_t i = first + j;\n",
+                              updates_little() ? 8
+                              : flat_          ? 4
+                                               : 1);
     add("take_strips", "tk::Taker* taker, int64_t filled",
         fmt::format("char* const states = taker->states;\n"
                     "uint32_t* const counts = taker->counts;\n"
