@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "comm/collectives/exchange.h"
+#include "comm/scatter/board.h"
 #include "comm/scatter/schedule.h"
 
 namespace tessel::scatter {
@@ -32,6 +33,7 @@ class Carrier final : transport::Errand {
  private:
   bool advance() override;
   void reach_network() override;
+  bool ends_on_board(std::size_t hop) const;
   void send_hop();
   /// Waits for the hops before this one, and sends it.
   void reach(std::size_t hop);
@@ -42,6 +44,7 @@ class Carrier final : transport::Errand {
   const Schedule& schedule_;
   Combiner combiner_;
   std::vector<collectives::Exchange> exchanges_;  // By hop.
+  Board board_;
   std::vector<char*> rows_;
   std::size_t hop_;        // The one under way, or their number.
   std::size_t heard_ = 0;  // So many of its first messages are known to have come.

@@ -11,6 +11,7 @@
 #include "base/buffer.h"
 #include "base/copying.h"
 #include "base/errors.h"
+#include "base/processor.h"
 
 namespace tessel::scatter {
 namespace {
@@ -104,6 +105,31 @@ bool stream(Elements to, Elements from, std::size_t count, std::size_t bytes) {
   return false;
 }
 
+/// Each line is a miss to another core's cache, so this asks for them well ahead.
+void gather(Elements to, Elements from, std::size_t count, std::size_t bytes) {
+  constexpr std::size_t kAhead = 96, kAbreast = 4;
+  std::size_t done = 0;
+  if (to.is_run() && !from.is_run())
+    with_size(bytes, [&](auto size) {
+      from.with_addresses(size, [&, target = to.start, count](auto source) {
+        std::size_t i = 0;
+        for (; i + kAhead + kAbreast <= count; i += kAbreast) {
+          const char* sources[kAbreast];
+#pragma GCC unroll 4
+          for (std::size_t k = 0; k < kAbreast; ++k) {
+            __builtin_prefetch(source(i + kAhead + k));
+            sources[k] = source(i + k);
+          }
+#pragma GCC unroll 4
+          for (std::size_t k = 0; k < kAbreast; ++k)
+            std::memcpy(target + (i + k) * size, sources[k], size);
+        }
+        done = i;
+      });
+    });
+  copy(to.after(done, bytes), from.after(done, bytes), count - done, bytes);
+}
+
 template <class Real>
 [[gnu::always_inline]] inline void add_reals(char* left, const char* right, std::size_t bytes) {
   typedef Real Lanes __attribute__((vector_size(16), aligned(1), may_alias));
@@ -116,8 +142,18 @@ template <class Real>
 }
 
 template <class Real>
+TESSEL_WIDEST_VECTORS void add_runs(char* left, const char* right, std::size_t bytes) {
+  typedef Real Lanes __attribute__((vector_size(32), aligned(1), may_alias));
+  std::size_t at = 0;
+#pragma GCC unroll 4
+  for (; at + sizeof(Lanes) <= bytes; at += sizeof(Lanes))
+    *reinterpret_cast<Lanes*>(left + at) += *reinterpret_cast<const Lanes*>(right + at);
+  add_reals<Real>(left + at, right + at, bytes - at);
+}
+
+template <class Real>
 void add(Elements to, Elements from, std::size_t count, std::size_t bytes) {
-  if (to.is_run() && from.is_run()) return add_reals<Real>(to.start, from.start, count * bytes);
+  if (to.is_run() && from.is_run()) return add_runs<Real>(to.start, from.start, count * bytes);
   with_size(bytes, [&](auto size) {
     for_each_pair(to, from, count, size,
                   [](char* left, const char* right, auto n) { add_reals<Real>(left, right, n); });
@@ -288,6 +324,7 @@ void Mover::move(Moves::Action action, const Elements& from, const Elements& to,
   const std::size_t bytes = combiner_.element_bytes;
   if (action == copy) scatter::copy(to, from, count, bytes);
   if (action == stream) has_streamed_ |= scatter::stream(to, from, count, bytes);
+  if (action == gather) scatter::gather(to, from, count, bytes);
   if (action == append) scatter::append(combiner_, to, from, count, may_repeat);
   if (action == zero) std::memset(to.start, 0, count * bytes);
 }

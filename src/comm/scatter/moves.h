@@ -52,6 +52,7 @@ class Moves {
   enum class Action : std::uint8_t {
     copy,
     stream,  // A copy that may pass the caches by, for another core to read.
+    gather,  // A copy from memory that other cores have just written.
     append,
     zero,
   };

@@ -1,11 +1,15 @@
 #include "comm/scatter/scatter.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 #include "base/rounding.h"
 
 namespace tessel::scatter {
+
+/// Fetches of elements up to this size share one schedule.
+constexpr std::size_t kShortElement = 16;
 
 LeafStore::LeafStore(const Plan& plan, std::size_t element_bytes)
     : offsets_(1), tiles_(plan.tiles()) {
@@ -25,7 +29,8 @@ const std::vector<char*>& LeafStore::next(Last last) {
 Fetch::Fetch(SharedPlan plan, std::size_t element_bytes)
     : plan_(std::move(plan)), element_bytes_(element_bytes), store_(*plan_, element_bytes) {
   if (plan_->is_replicated()) return;
-  schedule_ = &plan_->schedule({});
+  schedule_ =
+      &plan_->schedule({.most_bytes = std::bit_ceil(std::max(element_bytes, kShortElement))});
   carrier_ = std::make_unique<Carrier>(plan_->team(), *schedule_, Combiner{element_bytes});
 }
 
@@ -64,13 +69,15 @@ void Fetch::finish() {
 
 const char* Fetch::take_own(int tile) {
   if (!carrier_) return leaves_[0];
-  carrier_->run(schedule_->tiles[tile].of_repeats, 0);
+  const Schedule::Tile& planned = schedule_->tiles[tile];
+  carrier_->run(schedule_->board_elements > 0 ? planned.of_own_leaves : planned.of_repeats, 0);
   return leaves_[tile];
 }
 
 const char* Fetch::take(int tile) {
-  if (carrier_) carrier_->run(schedule_->tiles[tile].of_leaves, 0);
-  return take_own(tile);
+  if (!carrier_) return leaves_[0];
+  carrier_->run(schedule_->tiles[tile].of_leaves, 0);
+  return schedule_->board_elements > 0 ? leaves_[tile] : take_own(tile);
 }
 
 Reduce::Reduce(SharedPlan plan, Combiner combiner, Totals totals)

@@ -1,15 +1,19 @@
 // Requests travel from the leaves toward the roots, the way that a reduce's elements will, and each
 // worker on the way sets room aside in its messages. Both ends of a message see the same requests
 // in the same order, so they lay it out alike, and nothing has to come back.
+// Only the places on a board do, which are known once the first hop's requests have all come.
+//
 //
 // With deputies the route is taken twice: the first leg ends at them, and the second at the owners.
 #include "comm/scatter/schedule.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <utility>
 
 #include "comm/collectives/all_to_all.h"
+#include "comm/scatter/board.h"
 #include "comm/transport/message_reader.h"
 
 namespace tessel::scatter {
@@ -86,6 +90,74 @@ void for_each_block(std::span<const Contribution> contributions, auto visit) {
   }
 }
 
+/// Where on a board each of this worker's leaves finds its root. The holders tell their readers.
+class BoardPlaces {
+ public:
+  /// `sent` are the messages that the board replaces.
+  BoardPlaces(const Schedule::Messages& sent, const std::vector<Leaves>& leaves)
+      : sent_(sent), leaves_(leaves) {
+    for (const Schedule::Peer& peer : sent.peers) of_peers_.emplace_back(peer.elements);
+    for (const Leaves& of_tile : leaves) of_tiles_.emplace_back(of_tile.count, kUnknown);
+  }
+
+  /// Its roots count from `first` on the board. It is for a tile's leaves, or else for a port.
+  void note(const Contribution& wanted, std::size_t first) {
+    Selection to = wanted.elements;
+    std::vector<Index>* places = nullptr;
+    if (to.row < std::ssize(of_tiles_)) {
+      places = &of_tiles_[to.row];
+    } else {
+      const Schedule::Port& port = sent_.ports[to.row - sent_.ports[0].row];
+      places = &of_peers_[port.peer];
+      to.first = std::int64_t(port.at);
+    }
+    for (std::size_t i = 0; i < wanted.count; ++i) (*places)[to[i]] = first + wanted.roots[i];
+  }
+
+  /// `awaited` has the leaves for each port of `received`.
+  void trade(transport::Endpoint& endpoint, transport::Tag tag, const Schedule::Messages& received,
+             std::span<const Selection> awaited) {
+    for (std::size_t peer = 0; peer < of_peers_.size(); ++peer)
+      endpoint.send(sent_.peers[peer].rank, tag, std::as_bytes(std::span(of_peers_[peer])));
+    std::vector<transport::Buffer> answers;
+    for (const auto& [rank, elements] : received.peers)
+      answers.push_back(endpoint.receive(rank, tag, elements * sizeof(Index)));
+    for (std::size_t i = 0; i < awaited.size(); ++i) {
+      const Schedule::Port& port = received.ports[i];
+      for (const Index* place = &answers[port.peer].as<Index>()[port.at];
+           const Index leaf : awaited[i].list)
+        of_tiles_[awaited[i].row][leaf] = *place++;
+    }
+  }
+
+  /// Fills those of the tile's leaves whose places are known so far, in their own order.
+  void add_moves(int tile, RowId board_row, Moves& moves) {
+    constexpr std::size_t kPiece = 4096;  // A piece whose places are close gets a short list.
+    std::vector<Index>& of_tile = of_tiles_[tile];
+    for (std::size_t i = 0; i < leaves_[tile].repeats.size(); ++i)
+      of_tile[leaves_[tile].repeats[i]] = of_tile[leaves_[tile].originals[i]];
+    moves.begin_group(0);
+    std::vector<Index> places, numbers;
+    for (Index leaf = 0; leaf < of_tile.size();) {
+      for (; leaf < of_tile.size() && places.size() < kPiece; ++leaf) {
+        if (of_tile[leaf] == kUnknown) continue;
+        places.push_back(of_tile[leaf]);
+        numbers.push_back(leaf);
+      }
+      moves.add(Action::gather, {board_row, 0, places}, {tile, 0, numbers}, places.size());
+      places.clear();
+      numbers.clear();
+    }
+  }
+
+ private:
+  static constexpr Index kUnknown = UINT32_MAX;
+
+  const Schedule::Messages& sent_;
+  const std::vector<Leaves>& leaves_;
+  std::vector<std::vector<Index>> of_peers_, of_tiles_;
+};
+
 class Planner {
  public:
   Planner(collectives::Team& team, const Route& route, const Deputies& deputies,
@@ -110,6 +182,7 @@ class Planner {
       Underway to_forward;
       for (const Parcel& parcel : arrived.emplace_back(all_to_all(team_, std::move(parcels))))
         take_requests(hop, parcel, to_forward);
+      if (hop == 0 && is_fetch()) plan_last_hop(leaves, to_forward);
       if (hop + 1 == route_.hops())
         plan_forwarding(hop, as_deputy_, whole_tree());
       else if (is_fetch())
@@ -157,11 +230,10 @@ class Planner {
     const Index count = roots.size();
     const Selection own_leaves{schedule_.leaves_row(tile), 0, numbers};
     const Selection message{ask(0, {own_.begin + tile, owner, count, to}, roots)};
-    Moves& moves = schedule_.tiles[tile].of_leaves;
     if (is_fetch())
-      moves.add(Action::copy, message, own_leaves, count);
+      awaited_.push_back(own_leaves);
     else
-      moves.add(packing(), own_leaves, message, count);
+      schedule_.tiles[tile].of_leaves.add(packing(), own_leaves, message, count);
   }
 
   void plan_leaves(int tile, const Leaves& leaves) {
@@ -183,8 +255,8 @@ class Planner {
           its_roots.push_back(roots[i]);
           its_numbers.push_back(numbers[i]);
         }
-        for (const auto& [deputy, its] : by_deputy)
-          send_leaves(tile, owner, deputy, its.first, its.second);
+        for (auto& [deputy, its] : by_deputy)
+          send_leaves(tile, owner, deputy, its.first, lists_.emplace_back(std::move(its.second)));
       }
     }
     const RowId row = schedule_.leaves_row(tile);
@@ -213,6 +285,51 @@ class Planner {
       else
         as_deputy_[{request.owner, team_.owner_of(request.owner)}].push_back(contribution);
     }
+  }
+
+  /// Lets a fetch end on a board if that pays, and otherwise in messages.
+  void plan_last_hop(const std::vector<Leaves>& leaves, Underway& to_forward) {
+    if (!route_.crosses_network(0) && plan_board(leaves, to_forward)) return;
+    for (std::size_t i = 0; const Selection& own : awaited_)
+      schedule_.tiles[own.row].of_leaves.add(Action::copy, {hop_at(0).received.ports[i++].row}, own,
+                                             own.list.size());
+  }
+
+  bool plan_board(const std::vector<Leaves>& leaves, Underway& to_forward) {
+    std::vector<std::vector<Contribution>*> groups;  // Each has the roots of one tile.
+    for (std::vector<Contribution>& group : to_roots_)
+      if (!group.empty()) groups.push_back(&group);
+    for (Underway* const underway : {&to_forward, &as_deputy_})
+      for (auto& [key, group] : *underway) groups.push_back(&group);
+    std::vector<std::vector<Index>> unions;
+    std::size_t in_section = 0;
+    for (const auto* const group : groups)
+      in_section += unions.emplace_back(union_of(*group)).size();
+    const auto section =
+        agree_on_board(team_.endpoint(), elements_to_pack_, in_section, purpose_.most_bytes);
+    const transport::Tag tag = team_.endpoint().new_tag();
+    if (!section) return false;
+
+    schedule_.board_row = schedule_.rows++;
+    schedule_.board_elements = section->of_all;
+    elements_to_pack_ = in_section;
+    BoardPlaces places(hop_at(0).sent, leaves);
+    for (std::size_t i = 0, first = section->first; i < groups.size(); ++i) {
+      std::vector<Contribution>& group = *groups[i];
+      const std::vector<Index>& roots = lists_.emplace_back(std::move(unions[i]));
+      const auto lists = renumber(group, roots);
+      for (const Contribution& wanted : group) places.note(wanted, first);
+      const Selection on_board{schedule_.board_row, std::int64_t(first)};
+      group = {{group[0].tile, roots.size(), {0, 0, roots}, on_board}};
+      first += roots.size();
+    }
+    for (int tile = 0; tile < own_.size(); ++tile)
+      places.add_moves(tile, schedule_.board_row, schedule_.tiles[tile].of_own_leaves);
+    places.trade(team_.endpoint(), tag, hop_at(0).received, awaited_);
+    for (int tile = 0; tile < own_.size(); ++tile)
+      places.add_moves(tile, schedule_.board_row, schedule_.tiles[tile].of_leaves);
+    hop_at(0).sent.ports = hop_at(0).received.ports = {};
+    return true;
   }
 
   /// An owner keeps its own leaves, so nobody else can make up a node that has any of its tiles.
@@ -296,6 +413,8 @@ class Planner {
   std::map<Rank, Asked> asked_;                      // By rank, for the next hop.
   std::vector<std::vector<Contribution>> to_roots_;  // By this worker's tiles.
   Underway as_deputy_;
+  std::vector<Selection> awaited_;        // A fetch's leaves, for each port of its last hop.
+  std::deque<std::vector<Index>> lists_;  // Selections point into these.
 };
 
 }  // namespace

@@ -26,6 +26,7 @@ struct Schedule {
   struct Purpose {
     std::optional<Gaps> gaps;
     Totals totals = Totals::of_every_root;
+    std::size_t most_bytes = 0;  // Of a fetch's element. They decide whether a board has room.
     auto operator<=>(const Purpose&) const = default;
   };
 
@@ -57,8 +58,9 @@ struct Schedule {
     Moves forwarding;
   };
   struct Tile {
-    Moves of_roots;  // With a group for each block.
-    Moves of_leaves, of_repeats;
+    Moves of_roots;                       // With a group for each block.
+    Moves of_leaves, of_repeats;          // With a board, the first has the repeats too.
+    Moves of_own_leaves;                  // From a board, those whose roots this worker owns.
     std::vector<Index> reached;           // The roots, if only those have totals.
     std::vector<Index> reached_in_block;  // How many.
     std::int64_t terms = 0;               // The elements that `of_roots` moves.
@@ -73,6 +75,9 @@ struct Schedule {
   std::vector<Hop> hops;  // In the order in which they happen.
   std::vector<Tile> tiles;
   RowId rows = 0;
+  /// If a fetch ends on a board (board.h), its row and size. Its last hop then has no ports.
+  RowId board_row = 0;
+  std::size_t board_elements = 0;
 };
 
 }  // namespace tessel::scatter

@@ -168,6 +168,22 @@ Buffer Endpoint::allocate_shared(Rank to, std::size_t bytes) {
 
 bool Endpoint::can_share(std::size_t bytes) { return parts_->heap.has_room_for(bytes); }
 
+Buffer Endpoint::allocate_for_machine(std::size_t bytes) {
+  const Tag tag = new_tag();
+  if (bytes == 0) return {};
+  if (seat() > 0) {
+    const auto offset = receive(rank_ - seat(), tag, sizeof(std::uint64_t)).as<std::uint64_t>()[0];
+    return {parts_->heap, reinterpret_cast<BufferHeader*>(at(offset)) - 1};
+  }
+  Buffer memory = allocate_shared(rank_, bytes);
+  const std::uint64_t offset = offset_of(memory.data());
+  for (int other = 1; other < seats(); ++other) {
+    memory.share().release();  // The receiver takes this hold over.
+    send(rank_ + other, tag, std::as_bytes(std::span(&offset, 1)));
+  }
+  return memory;
+}
+
 void Endpoint::send(Rank to, Tag tag, Buffer message) {
   if (to != rank_) counters_.count_sent(message.size());
   message.header()->envelope = {tag, rank_};

@@ -109,6 +109,9 @@ class Endpoint {
   /// -v`, so whoever can do with messages instead asks `can_share` first.
   Buffer allocate_shared(Rank to, std::size_t bytes);
   bool can_share(std::size_t bytes);
+  /// The same memory for all workers of this machine, freed when the last lets go. Collective. With
+  /// no `bytes` it gives a null buffer and waits for nobody, so machines may differ in that.
+  Buffer allocate_for_machine(std::size_t bytes);
   /// Never waits: the message is kept until it is received.
   void send(Rank to, Tag tag, Buffer message);
   void send(Rank to, Tag tag, std::span<const std::byte> bytes);

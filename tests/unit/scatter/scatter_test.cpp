@@ -165,6 +165,53 @@ TEST(Scatter, DoesSoWhenEveryTileHasALeafForEveryRoot) {
   });
 }
 
+/// Most of tile 0's roots, in a scrambled order, with repeats and with leaves that have no root.
+std::vector<Root> crowding_pattern(int tile) {
+  std::vector<Root> roots;
+  for (Index i = 0; i < 2 * kRoots; ++i) {
+    const Index random = scramble(tile * 100'000 + i) % kRoots;
+    roots.push_back(random % 50 == 0 ? Root{} : Root{TileId(0), random});
+  }
+  return roots;
+}
+
+TEST(Scatter, FetchesThroughABoardJustWhereAMachinesWorkersShareRoots) {
+  for (const Crew& crew : {Crew{4}, Crew{5, 11}, Crew{8, 8, 2}, Crew{6, 6, 3, true}})
+    testing::run_workers(crew, [&](Team& team) {
+      const SharedPlan shared = plan_of(team, crowding_pattern);
+      check_fetch(team, shared, crowding_pattern);
+      const Schedule& schedule = shared->schedule({.most_bytes = 16});
+      EXPECT_EQ(schedule.board_elements > 0, team.endpoint().seats() > 1) << crew;
+      EXPECT_LE(schedule.board_elements, kRoots) << crew;
+
+      const SharedPlan ring = plan_of(team, [&](int tile) {
+        return std::vector{Root{TileId((tile + 1) % team.tiles()), 0}};
+      });
+      EXPECT_EQ(ring->schedule({.most_bytes = 16}).board_elements, 0) << crew;
+    });
+}
+
+// The owner needs nothing from its readers, so only they can hold it back.
+TEST(Scatter, LeavesABoardAloneUntilItsSlowestReaderHasFinished) {
+  testing::run_workers(Crew{4}, [&](Team& team) {
+    const std::vector<Root> pattern = crowding_pattern(team.rank());
+    Fetch fetch(plan_of(team, crowding_pattern), sizeof(int));
+    for (int use = 0; use < 8; ++use) {
+      fetch.begin();
+      const std::vector<int> roots(kRoots, use);
+      fetch.put(0, reinterpret_cast<const char*>(roots.data()));
+      fetch.start();
+      const char* leaves = team.rank() == 0 ? fetch.take_own(0) : nullptr;
+      fetch.finish();
+      if (team.rank() == 3) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      if (!leaves) leaves = fetch.take(0);
+      for (std::size_t i = 0; i < pattern.size(); ++i)
+        ASSERT_TRUE(pattern[i].tile == Root::kNone ||
+                    reinterpret_cast<const int*>(leaves)[i] == use);
+    }
+  });
+}
+
 TEST(Scatter, DoesSoThroughMoreHopsWhenWorkersOrMachinesAreMany) {
   for (const Crew& crew : {Crew{110}, Crew{53, 53, 53}, Crew{110, 110, 51}, Crew{203, 203, 2}})
     check_both_ways(crew, 30);
