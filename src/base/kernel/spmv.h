@@ -109,8 +109,14 @@ struct PanelReader {
 /// 114375).
 inline void stay_scalar() { __asm__ volatile(""); }
 
-/// The loops over one panel. `Steps` has the types Value, Vector and State, and the functions
-/// identity(state), combine(state, right) and add(state, value, element, the state's index).
+/// Whether a product's `add` is known to be `state += value * element`, for three doubles. The
+/// vectoriser leaves indexed loops alone, so those that multiply then do so four at a time by
+/// themselves. That changes no bit.
+enum class Terms { any, products_of_doubles };
+
+/// The loops over one panel. `Steps` has the types Value, Vector and State, its `kTerms`, and the
+/// functions identity(state), combine(state, right) and add(state, value, element, the state's
+/// index).
 template <class Steps, class Index>
 class PanelLoops {
   using Value = typename Steps::Value;
@@ -171,6 +177,19 @@ class PanelLoops {
   friend class PanelLoops;
 
   static constexpr size_t kBytesAhead = 2048;
+  static constexpr bool kInFours = Steps::kTerms == Terms::products_of_doubles;
+  typedef double Four __attribute__((vector_size(32), aligned(8), may_alias));
+  typedef double One __attribute__((may_alias));
+
+  /// Of the next nonzeros, from the one at `first`.
+  const Four& four_values(int first) const {
+    return *reinterpret_cast<const Four*>(at_.values + first);
+  }
+  void add_four_terms(Four& sums, const Vector* vector, int first) const {
+    const One* const x = reinterpret_cast<const One*>(vector);
+    const Index* const at = at_.minors + first;
+    sums += four_values(first) * Four{x[at[0]], x[at[1]], x[at[2]], x[at[3]]};
+  }
 
   void along_rest(const Vector* __restrict vector, State* __restrict states) {
     const size_t first = panel_.first_major;
@@ -249,6 +268,7 @@ class PanelLoops {
 
   /// Takes as many of its lines at once as have room for their states in registers.
   void along_slice(const SellSlice& slice, const Vector* vector, State* states) {
+    if constexpr (kInFours) return along_slice_in_fours(slice, vector, states);
     constexpr int kAbreast = sizeof(State) <= 16 ? kLanes : sizeof(State) <= 64 ? 4 : 2;
     const Index* const minors = at_.minors;
     const Value* const values = at_.values;
@@ -266,8 +286,37 @@ class PanelLoops {
     }
   }
 
+  void along_slice_in_fours(const SellSlice& slice, const Vector* vector, State* states) {
+    One* const sums = reinterpret_cast<One*>(states) + panel_.first_major;
+    const uint16_t* const at = slice.majors;
+    Four low{sums[at[0]], sums[at[1]], sums[at[2]], sums[at[3]]};
+    Four high{sums[at[4]], sums[at[5]], sums[at[6]], sums[at[7]]};
+    for (uint32_t left = slice.length; left > 0; --left, advance(kLanes, kLanes)) {
+      add_four_terms(low, vector, 0);
+      add_four_terms(high, vector, 4);
+    }
+    TESSEL_EACH_LANE(k, 4) {
+      sums[at[k]] = low[k];
+      sums[at[k + 4]] = high[k];
+    }
+  }
+
+  void along_line_in_fours(uint32_t length, const Vector* vector, One& sum) {
+    Four ways{sum};
+    in_steps(length / 4 * 4, [&]<int kCount>() {
+      TESSEL_EACH_LANE(k, kCount / 4) add_four_terms(ways, vector, 4 * k);
+    });
+    double first = ways[0];
+    in_steps(length % 4, [&]<int>() {
+      first += *at_.values * reinterpret_cast<const One*>(vector)[*at_.minors];
+    });
+    sum = first + ways[1] + ways[2] + ways[3];
+  }
+
   void along_line(const CsrLine& line, const Vector* vector, State* states) {
     const size_t major = size_t(panel_.first_major) + line.major;
+    if constexpr (kInFours)
+      return along_line_in_fours(line.length, vector, reinterpret_cast<One&>(states[major]));
     State ways[kWays];
     ways[0] = states[major];
     TESSEL_EACH_LANE(k, kWays - 1) steps_.identity(ways[k + 1]);
@@ -282,9 +331,23 @@ class PanelLoops {
   template <bool kPrefetches = true>
   void across_line(const CsrLine& line, const Vector element, State* states) {
     in_steps<kPrefetches>(line.length, [&]<int kCount>() {
-      scatter<kCount>(at_.minors, panel_.first_minor, states,
-                      [&](int) -> const Vector& { return element; });
+      if constexpr (kInFours && kCount >= 4)
+        scatter_in_fours<kCount>(reinterpret_cast<const One&>(element), states);
+      else
+        scatter<kCount>(at_.minors, panel_.first_minor, states,
+                        [&](int) -> const Vector& { return element; });
     });
+  }
+
+  template <int kCount>
+  void scatter_in_fours(double element, State* states) {
+    size_t at[kCount];
+    TESSEL_EACH_LANE(k, kCount) at[k] = at_.minors[k];
+    One* const sums = reinterpret_cast<One*>(offset(states, panel_.first_minor));
+    TESSEL_EACH_LANE(four, kCount / 4) {
+      const Four terms = four_values(4 * four) * element;
+      TESSEL_EACH_LANE(k, 4) sums[at[4 * four + k]] += terms[k];
+    }
   }
 
   /// Takes the next `count` nonzeros 8 at a time, and the last few by the bits of their number.
@@ -412,20 +475,22 @@ inline void multiply_there_and_back(const auto& steps, auto between, const auto&
 }
 
 /// Steps made of three functions.
-template <class TheValue, class TheVector, class TheState, class Identity, class Combine, class Add>
+template <class TheValue, class TheVector, class TheState, Terms kTheTerms, class Identity,
+          class Combine, class Add>
 struct ProductSteps {
   using Value = TheValue;
   using Vector = TheVector;
   using State = TheState;
+  static constexpr Terms kTerms = kTheTerms;
   Identity identity;
   Combine combine;
   Add add;
 };
 
-template <class Value, class Vector, class State>
+template <class Value, class Vector, class State, Terms kTerms = Terms::any>
 inline auto product_steps(auto identity, auto combine, auto add) {
-  return ProductSteps<Value, Vector, State, decltype(identity), decltype(combine), decltype(add)>{
-      identity, combine, add};
+  return ProductSteps<Value, Vector, State, kTerms, decltype(identity), decltype(combine),
+                      decltype(add)>{identity, combine, add};
 }
 
 }  // namespace tessel::kernel

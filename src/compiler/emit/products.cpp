@@ -72,6 +72,19 @@ class ProductWriter {
     return fmt::format("tk::Small<{}, {}>", writer_.type(type), product.info.lanes);
   }
 
+  bool multiplies_doubles(const Product& product) const {
+    if (product.info.lanes != 1 || product.mask || !is_sum(declaration(product))) return false;
+    const Expr& term = product.inputs[0];
+    const auto has_factor = [&](VariableId local) {
+      return std::ranges::any_of(term.operands, [&](const Expr& factor) {
+        return factor.op == Op::variable && VariableId(factor.id) == local &&
+               factor.type.kind == Type::Kind::f64;
+      });
+    };
+    return term.op == Op::multiply && has_factor(product.entry) && has_factor(product.element) &&
+           total_type(program_.source, declaration(product)).kind == Type::Kind::f64;
+  }
+
   std::string steps_of(const Product& product, const char* name) {
     const auto value = [&](Expr expr) {
       const std::map<VariableId, std::string> locals{
@@ -92,7 +105,7 @@ class ProductWriter {
     return fmt::format(
         "const auto {7} = [&] {{\nusing Value = {0};\nusing Vector = {1};\nusing State = {2};\n"
         "const auto* const scales = (const {3}*)block->operands[0];\n"
-        "return tk::product_steps<Value, Vector, State>(\n"
+        "return tk::product_steps<Value, Vector, State, tk::Terms::{8}>(\n"
         "[&](State& s) {{ {4}}},\n"
         "[&](State& s, const State& right) {{ {5}}},\n"
         "[&, scales](State& s, Value a, const Vector& x, size_t at) {{ {6}}});\n"
@@ -102,7 +115,8 @@ class ProductWriter {
         in_lanes(product, writer_.type_of(declaration(product).state)),
         in_lanes(product, writer_.type_of(product.scale)), for_each_lane(lanes, step("identity")),
         for_each_lane(lanes, step("combine", ", right.at[l]")),
-        for_each_lane(lanes, "if (" + mask + ") " + step("accumulate", inputs)), name);
+        for_each_lane(lanes, "if (" + mask + ") " + step("accumulate", inputs)), name,
+        multiplies_doubles(product) ? "products_of_doubles" : "any");
   }
 
   /// `between` goes from a row's state to the element that the transpose is fed.

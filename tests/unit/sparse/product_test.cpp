@@ -22,33 +22,35 @@ void in_turn(int count, const std::function<void(int)>& work) {
   for (int i = 0; i < count; ++i) work(i);
 }
 
-template <class Real>
-const auto kSteps = kernel::product_steps<Real, Real, Real>(
+using kernel::Terms;
+
+template <class Real, Terms kTerms = Terms::any>
+const auto kSteps = kernel::product_steps<Real, Real, Real, kTerms>(
     [](Real& total) { total = 0; }, [](Real& total, Real right) { total += right; },
     [](Real& total, Real value, Real element, std::size_t) { total += value * element; });
 
-template <class Real, kernel::Direction kDirection>
+template <class Real, kernel::Direction kDirection, Terms kTerms>
 void sum_of_products(const kernel::Context*, const kernel::ProductCall* call) {
-  kernel::multiply_panels<kDirection>(kSteps<Real>, *call);
+  kernel::multiply_panels<kDirection>(kSteps<Real, kTerms>, *call);
 }
 
-template <class Real = double>
+template <class Real = double, Terms kTerms = Terms::any>
 Arithmetic plus_times() {
-  return {.along = sum_of_products<Real, kernel::Direction::along>,
-          .across = sum_of_products<Real, kernel::Direction::across>,
+  return {.along = sum_of_products<Real, kernel::Direction::along, kTerms>,
+          .across = sum_of_products<Real, kernel::Direction::across, kTerms>,
           .vector_bytes = sizeof(Real),
           .result_bytes = sizeof(Real),
           .states = scatter::Combiner::sum(sizeof(Real), sizeof(Real))};
 }
 
 /// A^T W A x.
-template <class Real>
+template <class Real, Terms kTerms = Terms::any>
 void weigh(const kernel::Context*, const kernel::ProductCall* call) {
   const auto between = [&](std::size_t row) {
     return reinterpret_cast<const Real*>(call->operands[1])[row] *
            reinterpret_cast<Real*>(call->states)[row];
   };
-  kernel::multiply_there_and_back(kSteps<Real>, between, kSteps<Real>, *call);
+  kernel::multiply_there_and_back(kSteps<Real, kTerms>, between, kSteps<Real, kTerms>, *call);
 }
 
 /// Calls `visit(tile, block, positions)` for this worker's blocks of one side.
@@ -131,6 +133,16 @@ std::uint64_t check_products(Team& team, const Matrix& matrix, std::optional<Pol
   weights.mark_written();
   EXPECT_TRUE(multiply(team, forward, false, x, true, {&back, weigh<Real>, {&weights}}) == u);
   EXPECT_TRUE(multiply(team, back, true, weighted, true) == q);
+  if constexpr (std::is_same_v<Real, double>) {  // Four at a time, with the same bits.
+    constexpr Terms kFours = Terms::products_of_doubles;
+    Product there(prepared, false, plus_times<Real, kFours>());
+    Product home(prepared, true, plus_times<Real, kFours>());
+    for (const Product::Fusion& fusion :
+         {Product::Fusion{}, {&home, weigh<Real, kFours>, {&weights}}}) {
+      EXPECT_TRUE(multiply(team, there, false, x, false, fusion) == u);
+      EXPECT_TRUE(multiply(team, home, true, weighted) == q);
+    }
+  }
 
   std::int64_t found = 0;
   const std::map<Key, double> summed = matrix.summed();
