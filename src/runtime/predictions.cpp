@@ -54,6 +54,21 @@ Keys largest_arrays(const SavedArrays& arrays, TileId tile) {
 
 }  // namespace
 
+std::optional<dense::Relation> Predictor::Search::recall(const Keys& keys,
+                                                         std::span<const dense::Patch> patches,
+                                                         const dense::Box& box) const {
+  constexpr double kSlackBits = 0.75;
+  for (const auto& [its_keys, relation, bits] : fitted) {
+    if (its_keys != keys) continue;
+    if (relation.sampled_bits(patches, box) <= bits + kSlackBits) return relation;
+    for (std::uint32_t array = relation.terms.back().array; array > 0; --array) {
+      dense::Relation rescaled = relation.rescaled(array, patches, box);
+      if (rescaled.sampled_bits(patches, box) <= bits + kSlackBits) return rescaled;
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<dense::Relation> Predictor::Search::find(Keys& keys, std::size_t changed,
                                                        const SavedArrays& arrays, TileId tile) {
   const dense::Box& box = arrays.at(keys.front())->tile(tile).box;
@@ -61,13 +76,14 @@ std::optional<dense::Relation> Predictor::Search::find(Keys& keys, std::size_t c
     keys = all;
     std::swap(keys.front(), keys[*target]);
     const std::vector<dense::Patch> patches = patches_of(keys, arrays, tile);
-    const bool has_steady = steady && steady->keys == keys;
-    constexpr double kSlackBits = 0.5;
-    if (has_steady && steady->relation.sampled_bits(patches, box) <= steady->bits + kSlackBits)
-      return std::optional(steady->relation);
-    std::optional<dense::Relation> found = find_relation(patches, box, fit);
-    if (found && (!has_steady || found->terms.size() <= steady->relation.terms.size()))
-      steady = Fitted{keys, *found, found->sampled_bits(patches, box)};
+    std::optional<dense::Relation> found = recall(keys, patches, box);
+    if (found) return found;
+    found = find_relation(patches, box, fit);
+    if (!found) return found;
+    const std::size_t terms = found->terms.size();
+    std::erase_if(fitted, [&](const Fitted& old) { return old.relation.terms.size() == terms; });
+    fitted.resize(std::min<std::size_t>(fitted.size(), 1));
+    fitted.insert(fitted.begin(), {keys, *found, found->sampled_bits(patches, box)});
     return found;
   };
   bytes_since += changed * box.size() * sizeof(double);
@@ -77,7 +93,7 @@ std::optional<dense::Relation> Predictor::Search::find(Keys& keys, std::size_t c
     ++failures;
   }
   target.reset();
-  steady.reset();
+  fitted.clear();
 
   // A search takes milliseconds, so after each failure it waits for four times as many bytes. All
   // workers wait for one that searches, so those that keep failing try again at the same saves.

@@ -29,19 +29,22 @@ class Predictor {
     /// The place of the array that is predicted, among those that had changed.
     std::optional<std::size_t> target;
     RobustFit fit;
-    /// The shortest relation so far. A fit takes as long as packing a small tile, and keeps the
-    /// disks waiting, so this is used again while it does as well.
+    /// The last two relations that differ in their terms. A fit takes longer than packing a small
+    /// tile, and keeps the disks waiting, so these are used again while they do as well.
     struct Fitted {
       std::vector<std::uint64_t> keys;
       dense::Relation relation;
       double bits = 0;
     };
-    std::optional<Fitted> steady;
+    std::vector<Fitted> fitted;
     std::uint64_t bytes_since = 0;  // That have been saved since the last search.
     std::int64_t saves = 0;
     int vain_searches = 0;  // In a row.
     int failures = 0;
 
+    std::optional<dense::Relation> recall(const std::vector<std::uint64_t>& keys,
+                                          std::span<const dense::Patch> patches,
+                                          const dense::Box& box) const;
     /// Puts the array that it predicts first in `keys`.
     std::optional<dense::Relation> find(std::vector<std::uint64_t>& keys, std::size_t changed,
                                         const SavedArrays& arrays, TileId tile);

@@ -27,6 +27,7 @@ void copy_past_caches(std::byte* to, const std::byte* from, std::size_t bytes) {
 
 PieceEncoder::PieceEncoder(std::uint64_t bytes, BeginPart begin_part, EndPart end_part)
     : most_bytes_left_(packing::bound(bytes)),
+      is_large_(bytes > kMostCachedBytes),
       begin_part_(std::move(begin_part)),
       end_part_(std::move(end_part)) {
   this->begin_part();
@@ -58,7 +59,10 @@ void PieceEncoder::drain(std::size_t bytes) {
     end_part();
     begin_part();
   }
-  copy_past_caches(part_ + in_part_, packed_.data(), bytes);
+  if (!is_large_)
+    std::memcpy(part_ + in_part_, packed_.data(), bytes);
+  else
+    copy_past_caches(part_ + in_part_, packed_.data(), bytes);
   in_part_ += bytes;
   hasher_.add(std::span(packed_).first(bytes));
   std::memmove(packed_.data(), packed_.data() + bytes, in_packed_ -= bytes);

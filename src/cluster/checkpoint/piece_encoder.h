@@ -12,7 +12,8 @@ namespace tessel::checkpoint {
 /// Packs a piece and checksums its parts in one pass over memory.
 ///
 /// The packed bytes are gathered in a buffer that stays in the nearest cache, hashed there, and
-/// written past the caches. A plain copy and hash would also read the destination, twice.
+/// written past the caches. A plain copy and hash would also read the destination, twice. But a
+/// small piece stays in the caches, where the network and the disk find it sooner.
 class PieceEncoder {
  public:
   /// Gives the place, on a cache line, for a part of at most so many bytes.
@@ -27,6 +28,7 @@ class PieceEncoder {
 
  private:
   static constexpr std::size_t kDrainBytes = 8 << 10, kStepBytes = 4 * packing::kBlockBytes;
+  static constexpr std::size_t kMostCachedBytes = 256 << 10;
 
   void pack(std::span<const std::byte> blocks);
   void drain(std::size_t bytes);
@@ -37,6 +39,7 @@ class PieceEncoder {
   std::array<std::byte, packing::kBlockBytes> block_{};  // Begun by the end of one `add`.
   std::size_t in_packed_ = 0, in_block_ = 0;
   std::uint64_t most_bytes_left_;
+  bool is_large_;
   BeginPart begin_part_;
   EndPart end_part_;
   std::byte* part_ = nullptr;

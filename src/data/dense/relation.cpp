@@ -128,6 +128,24 @@ TESSEL_WIDEST_VECTORS void sum_terms(std::span<const RowTerm> terms, std::span<d
   sum_in_steps<double, 1, 1>(terms, row);
 }
 
+/// The sums of the terms in a few short rows, which are always the same for a box.
+std::vector<double> sample(const Relation& relation, std::span<const Patch> arrays,
+                           const Box& box) {
+  constexpr std::size_t kRows = 12;
+  constexpr std::int64_t kLongestRow = 32;
+  const DefaultArithmetic arithmetic;
+  Box starts = predicted_part(box);
+  const auto length = std::size_t(std::min(kLongestRow, starts.extent(box.rank - 1)));
+  starts.high[box.rank - 1] -= std::int64_t(length) - 1;
+  Operands operands(relation, arrays);
+  std::minstd_rand random;  // NOLINT(cert-*): samples are compared with one another.
+  std::vector<double> sums(kRows * length);
+  for (std::size_t row = 0; row < kRows; ++row)
+    sum_terms(operands.at(starts.position_at(std::int64_t(random()) % starts.size())),
+              std::span(sums).subspan(row * length, length));
+  return sums;
+}
+
 /// The two ends of a row have no predictions.
 TESSEL_WIDEST_VECTORS void subtract(const Word* __restrict row, std::span<const double> predictions,
                                     Word* __restrict differences) {
@@ -196,24 +214,35 @@ std::uint64_t Relation::write_differences(std::span<const Patch> arrays, const B
 }
 
 double Relation::sampled_bits(std::span<const Patch> arrays, const Box& box) const {
-  constexpr int kRows = 12;
-  constexpr std::int64_t kLongestRow = 32;
-  const DefaultArithmetic arithmetic;
-  Box starts = predicted_part(box);
-  std::vector<double> predictions(std::min(kLongestRow, starts.extent(box.rank - 1)));
-  starts.high[box.rank - 1] -= std::ssize(predictions) - 1;
-  Operands operands(*this, arrays);
-  std::minstd_rand random;  // NOLINT(cert-*): results are compared from one save to the next.
+  const std::vector<double> elements = sample(Relation{{{0, {}, 1}}}, arrays, box);
   double bits = 0;
-  for (int row = 0; row < kRows; ++row) {
-    const Point start = starts.position_at(std::int64_t(random()) % starts.size());
-    sum_terms(operands.at(start), predictions);
-    const auto* element = reinterpret_cast<const double*>(arrays[0].at(start));
-    for (const double prediction : predictions)
-      bits += double(std::bit_width(
-          zigzag(std::bit_cast<Word>(*element++) - std::bit_cast<Word>(prediction))));
+  for (auto element = elements.begin(); const double prediction : sample(*this, arrays, box))
+    bits += double(
+        std::bit_width(zigzag(std::bit_cast<Word>(*element++) - std::bit_cast<Word>(prediction))));
+  return bits / double(elements.size());
+}
+
+/// Each sample that the relation covers gives the same factor, so the median is that.
+Relation Relation::rescaled(std::uint32_t array, std::span<const Patch> arrays,
+                            const Box& box) const {
+  const DefaultArithmetic arithmetic;
+  Relation scaled;
+  Relation missing{{{0, {}, 1}}};  // What the other terms leave of an element.
+  for (const Term& term : terms) {
+    (term.array == array ? scaled : missing).terms.push_back(term);
+    if (term.array != array) missing.terms.back().coefficient *= -1;
   }
-  return bits / double(kRows * predictions.size());
+  const std::vector<double> wanted = sample(missing, arrays, box);
+  std::vector<double> factors;
+  for (auto next = wanted.begin(); const double given : sample(scaled, arrays, box))
+    if (const double factor = *next++ / given; std::isfinite(factor)) factors.push_back(factor);
+  Relation result = *this;
+  if (factors.empty()) return result;
+  const auto median = factors.begin() + std::ssize(factors) / 2;
+  std::ranges::nth_element(factors, median);
+  for (Term& term : result.terms)
+    if (term.array == array) term.coefficient *= *median;
+  return result;
 }
 
 void Relation::add_predictions(std::span<const Patch> arrays, const Box& box) const {

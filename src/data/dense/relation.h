@@ -43,6 +43,10 @@ struct Relation {
   /// The mean width of those differences in a few rows, which are the same for each box. It takes
   /// some microseconds.
   double sampled_bits(std::span<const Patch> arrays, const Box& box) const;
+  /// With all the terms of one array times the factor that suits those rows best. A solver that
+  /// puts an update off has the same relation at each save but for its step, which is such a
+  /// factor.
+  Relation rescaled(std::uint32_t array, std::span<const Patch> arrays, const Box& box) const;
   /// Turns such words, in the first array, back into its elements.
   void add_predictions(std::span<const Patch> arrays, const Box& box) const;
 };

@@ -71,6 +71,20 @@ TEST(Relation, IsFoundDespiteOutliersAndLeavesFewBits) {
   }
 }
 
+TEST(Relation, FollowsAnArrayThatIsScaledWithoutANewFit) {
+  for (int seed = 0; seed < 10; ++seed) {
+    Residual arrays(Region::of({25, 20, 30}), seed);
+    const Relation relation = arrays.find().value();
+    const std::vector<Patch> patches = arrays.with(arrays.x.data());
+    const double bits = relation.sampled_bits(patches, arrays.box);
+    for (double& value : arrays.r) value *= -0.37;
+    EXPECT_GT(relation.sampled_bits(patches, arrays.box), 45);
+    const Relation rescaled = relation.rescaled(1, patches, arrays.box);
+    EXPECT_LT(rescaled.sampled_bits(patches, arrays.box), bits + 1) << seed;
+    EXPECT_TRUE(arrays.is_restored(rescaled, arrays.differences(rescaled)));
+  }
+}
+
 TEST(Relation, IsNotFoundAmongNoiseZerosOrNaNs) {
   Residual arrays(Region::of({40, 40}), 1);
   std::ranges::shuffle(arrays.r, arrays.random);
