@@ -46,7 +46,8 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [A verifier that sees guards](guards.md) | The verifier checks that no pass moves code that can fail out of its `if`. Errors are reported only at the indices that are visited |
 | [Warnings](warnings.md) | `explain` prices what the compiler left, in place of matching spellings |
 | [A quick edit](quick-edit.md) | Kernels are built once each, and cached in units |
-| [A tree of loops](a-tree-of-loops.md) | How scans, lines, look-ups and recurrences could fuse. *Not built* |
+| [A tree of loops](a-tree-of-loops.md) | How scans, lines, look-ups and recurrences could fuse. *A design; later entries say what was built* |
+| [One loop over bands](bands.md) | Scans, lines and stores share an outer loop, and temporaries shrink to a band. Short rows and scans get whole vectors |
 
 ## Reductions
 | Entry | Outcome |

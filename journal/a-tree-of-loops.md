@@ -1,6 +1,6 @@
 # A tree of loops
 
-**This is a design, and none of it is built.** It comes from reading the code, and from [the cliff finder's baseline](the-cliff-finder.md).
+**This is a design. [Bands](bands.md) took the place of its nodes and its part B.** It comes from reading the code, and from [the cliff finder's baseline](the-cliff-finder.md).
 
 ## The problem
 `loops::Nest` is a straight line. Whatever has an inner loop or a computed subscript becomes a closed step, chosen by its form while lowering: `ir::Lines`, `PrivateLoop`, `Gather`, or an `If` of two versions.

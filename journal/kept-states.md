@@ -31,7 +31,7 @@ What each change gained by itself:
 
 What is left:
 - The twin of `moments` keeps two numbers for each cell and one count for all. The library's keeps five, for a pivot and for infinities, and divides for each cell. A twin with a count for each cell takes 1.35 times as long. Seeing that all the counts are equal would remove a field and the division, as `lower` does for columns.
-- A histogram's bins could be found in vectors, and only the counts updated one at a time, as a whole histogram's are.
+- A histogram's bins [are now found in vectors](bands.md#what-each-change-gained), which halved its time.
 - An array of states that is passed to a function, written whole or shared with an `each` stays an array of records.
 
 ## `gradient_test`

@@ -242,7 +242,9 @@ class Pricer {
     const int last = sweep.region.rank() - 1;
     const double length = sizes_.extent(sweep.region, last);
     if (last == 0 || length < 1 || length > kShortRow || int(length) % kernel::kLanes == 0) return;
+    const bool is_literal = program_.known_count(sweep.region.axes[last]).has_value();
     for (const Task& task : sweep.tasks) {
+      if (is_literal && target_of(task)) continue;  // See loops/short_rows.cpp.
       if (length > kernel::kLanes && !std::holds_alternative<Fold>(task.work)) continue;
       const auto* lines = std::get_if<Lines>(&task.work);
       const auto is_apart = [&](const Expr* read) {
@@ -254,10 +256,12 @@ class Pricer {
       if (lines ? std::ranges::count(lines->kept, last) > 0
                 : !target_of(task) || is_apart(target_of(task)) ||
                       std::ranges::any_of(elements_read(task), is_apart))
-        return waste(
-            kRow * sizes_.size(sweep.region) / length, task.span,
-            "its rows are short, and do not fill whole vectors",
-            "declare the short dimension first, or make it part of the element, as in `f64[3]`");
+        return waste(kRow * sizes_.size(sweep.region) / length, task.span,
+                     "its rows are short, and do not fill whole vectors",
+                     target_of(task) ? "give their length as a number and not a `param`, or "
+                                       "declare the short dimension first"
+                                     : "declare the short dimension first, or make it part of the "
+                                       "element, as in `f64[3]`");
     }
   }
 
@@ -382,11 +386,18 @@ class Pricer {
       waste(lines_count * (state * kCachedByte + operations(steps.finalize) * kVectorOperation),
             span, "starting and finishing each line's state costs more than its elements",
             "take the row as a small array, as in `f(x[i, Time])`, or make the state smaller");
+    if (use.is_scan() && !lines.kept.empty() && loop_ && results.info.is_temporary &&
+        !shrunk_.contains(use.target))
+      waste(2 * traffic(results), span,
+            "this scan's results are stored, and read back by another pass",
+            "use them in the statements that follow, only in their own line, and with no whole "
+            "reduction's result");
     if (results.info.is_temporary && !use.is_scan() && !shrunk_.contains(use.target))
       waste((loop_ ? 1 : kFreshMemory) * traffic(results), span,
             fmt::format("all {:.3g} results of `{}` are stored, and read back by another pass",
                         lines_count, steps.name),
-            "write this and what uses its results as one function with a loop, for each index");
+            "use each in the next statement, only at its own first index; or write both as one "
+            "function with a loop");
   }
 
   void price(const Append& append, const Sweep& sweep, Span span) {

@@ -186,6 +186,7 @@ BandLoop::Cutting BandLoop::cutting_for(TileId tile) {
 std::int64_t BandLoop::width_for(const Cutting& cutting) {
   const std::int64_t all = cutting.high - cutting.low;
   std::int64_t exact = 1, liked = 1;
+  bool cuts_rows = false;
   std::map<plan::ArrayId, double> bytes;  // For one position of the axis.
   for (std::size_t m = 0; Member & member : members_) {
     const Binding::Share* const share = cutting.shares[m++];
@@ -196,7 +197,8 @@ std::int64_t BandLoop::width_for(const Cutting& cutting) {
     if (grain > 1 && box.low[d] != cutting.low) return all;
     exact = std::lcm(exact, grain);
     if (exact >= all) return all;
-    liked = std::max<std::int64_t>(liked, d == box.rank - 1 && d > 0 ? kernel::kStrip : 1);
+    cuts_rows |= d == box.rank - 1 && d > 0;
+    if (cuts_rows) liked = std::max<std::int64_t>(liked, kernel::kStrip);
     if (member.line_sweeper) liked = std::max(liked, member.line_sweeper->least_band(d));
     for (const BandSweep::Use& use : member.planned.uses) {
       if (following(use.operand, d) < 0) continue;
@@ -210,6 +212,9 @@ std::int64_t BandLoop::width_for(const Cutting& cutting) {
   double total = 1;
   for (const auto& [array, own] : bytes) total += own;
   liked = threshold<std::int64_t>(liked, 1);
+  // A narrow band of many rows would still miss the cache, and be read in short pieces too.
+  if (cuts_rows && !has_low_thresholds() && total * double(liked) > 4 * double(kBandBytes))
+    return all;
   std::int64_t width = std::max(liked, std::int64_t(double(kBandBytes) / total));
   // Lines go side by side in sixteens.
   if (const std::int64_t group = std::max<std::int64_t>(liked, 2 * kernel::kLanes); width > group)

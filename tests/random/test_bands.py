@@ -72,6 +72,7 @@ def program(seed):
         lambda: store("i in R, j in C", "g", term()),
         lambda: store("i in R, j in C", "g", f"{pick(['', 'exclusive '])}scan {fold()}[{pick('jjji')}]({term()})"),
         lambda: store("i in R, j in C", "g", f"scan {pick(['max', 'mean'])}[j]({term()})"),
+        lambda: store("i in R, j in C", "g", pick(["scan sum[j](i32(place))", "scan max[j](f32(x))", "f64(min[j](f32(x)))"]) + f" + {grid()}"),
         lambda: store("i in R, j in C", "g", f"({term()}) / (1 + {fold()}[j]({grid()}))"),
         lambda: store("i in R", "r", f"{fold()}[j in C{mask()}]({term()})"),
         lambda: store("i in R", "r", f"sqrt(moments[j in C]({term()}).mean + {latest['r']})"),

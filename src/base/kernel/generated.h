@@ -204,6 +204,30 @@ inline int64_t length_of_run(const int64_t* keys, int64_t count) {
 /// tile[j][l] = from[l * share + j]: the next few elements of each lane's share of a column.
 template <class T>
 [[gnu::always_inline]] inline void deal(T (&tile)[kLanes][kLanes], const T* from, int64_t share) {
+#if defined(__AVX2__) && __has_builtin(__builtin_shufflevector)
+  if constexpr (sizeof(T) == 4) {
+    typedef float Four __attribute__((vector_size(16), aligned(4), may_alias));
+    typedef float Eight __attribute__((vector_size(32), aligned(4), may_alias));
+    for (int j = 0; j < kLanes; j += 4) {
+      Eight rows[4], pairs[4];
+      for (int l = 0; l < 4; ++l)
+        rows[l] = __builtin_shufflevector(*(const Four*)(from + l * share + j),
+                                          *(const Four*)(from + (l + 4) * share + j), 0, 1, 2, 3, 4,
+                                          5, 6, 7);
+      for (int l = 0; l < 4; l += 2) {
+        pairs[l] = __builtin_shufflevector(rows[l], rows[l + 1], 0, 8, 1, 9, 4, 12, 5, 13);
+        pairs[l + 1] = __builtin_shufflevector(rows[l], rows[l + 1], 2, 10, 3, 11, 6, 14, 7, 15);
+      }
+      for (int half = 0; half < 2; ++half) {
+        const Eight low = pairs[half], high = pairs[half + 2];
+        *(Eight*)tile[j + 2 * half] = __builtin_shufflevector(low, high, 0, 1, 8, 9, 4, 5, 12, 13);
+        *(Eight*)tile[j + 2 * half + 1] =
+            __builtin_shufflevector(low, high, 2, 3, 10, 11, 6, 7, 14, 15);
+      }
+    }
+    return;
+  }
+#endif
 #if defined(__AVX512F__) && __has_builtin(__builtin_shufflevector)
   // Whole vectors are stored, since one that is loaded from two stores waits for the cache.
   if constexpr (sizeof(T) == 8) {

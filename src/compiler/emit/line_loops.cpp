@@ -448,7 +448,7 @@ class LineWriter {
   /// Whether lanes that are neighbours in dimension `d` would load or store with a stride, and
   /// transposing would spare them that.
   bool deals_tiles(int d) const {
-    const auto is_word = [](const Type& type) { return type.is_scalar() && size_of(type) == 8; };
+    const auto is_word = [](const Type& type) { return (type.is_float() || type.is_integer()); };
     const auto has_rows = [&](std::uint32_t i) {
       return operands_.known_step(i) == 1 && operands_.moves_along(i, d);
     };
@@ -456,8 +456,8 @@ class LineWriter {
            std::ranges::all_of(
                steps_.inputs,
                [&](VariableId input) { return is_word(column_type(writer_.type_of(input))); }) &&
-           (target_ ? has_rows(*target_) && is_word(steps_.result)
-                    : std::ranges::any_of(text_.operands, has_rows));
+           (use_.is_scan() ? target_ && has_rows(*target_) && is_word(steps_.result)
+                           : std::ranges::any_of(text_.operands, has_rows));
   }
 
   /// Takes the rows of `width` lines as far as they have whole vectors, a strip at a time.

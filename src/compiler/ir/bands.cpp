@@ -21,6 +21,9 @@ Dimensions in_band(const Program& program, const Expr& element, BandMember membe
   const Region& region = member.sweep->region;
   const Axes& axes = program.arrays[array_of(element)].region.axes;
   const std::vector<TableExtent> extents = extents_of(element);
+  // Rows are picked, from a copy, before the first band.
+  if (std::ranges::any_of(extents, [](TableExtent extent) { return extent > TableExtent::whole; }))
+    return 0;
   Dimensions found = 0;
   for (std::size_t a = 0;
        const Affine& subscript : subscripts_of(program, element, region.rank())) {
