@@ -27,6 +27,8 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [What a record means](what-a-record-means.md) | Each rule for tuples and records has one place, and what could mean two things is refused |
 | [One field, or all](one-field-or-all.md) | One rule refuses what could be meant for either, and replaces the code that followed an index through calls |
 | [Names and fields, once](names-and-fields-once.md) | Names are resolved to ids once. A formula is typed once, and then expanded for each field |
+| [Derivatives](derivatives.md) | `adjoint` and `with_gradient` turn a checked tree into another; about 1.1 times the hand-written time |
+| [Catalogues](catalogues.md) | Names and times are records of integers, and sorting is in the library; under twice pandas' time |
 
 ## The compiler
 | Entry | Outcome |

@@ -38,5 +38,4 @@ What is left:
 One fixed step fails on a large offset or a cliff, and the step that agrees best with the gradient would flatter a wrong one. So steps shrink by eight until the *gap* stops changing, which does not depend on the gradient's error.
 Each element moves by a share of itself: with one scale for a record, a field of 0.02 beside one of 3,000 would leave its domain, or go untested.
 
-`adjoint(f)` was not begun. It needs the transposes of shifts under each border, scatters, scans, transforms and loops, and a part of those would not have been whole. A way in: `adjoint(f)` can become the unnamed function `fn(y) = transposed(f, y)`
-when names are resolved, so that captures and instances apply unchanged; `transposed` then checks one call of `f`, and reverses the tree that this gives.
+`adjoint(f)` came later: see [derivatives](derivatives.md).

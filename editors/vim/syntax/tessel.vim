@@ -9,7 +9,7 @@ syntax keyword tesselDeclaration import flush subnormals param tunable let var r
 syntax keyword tesselStatement input output read write from to print assert
 syntax keyword tesselStep state identity accumulate accumulate_run combine finalize
 syntax keyword tesselModifier approximate commutative noncommutative sparse dense border wide
-syntax keyword tesselType bool i32 int f32 f64 c64 c128 string
+syntax keyword tesselType bool i32 int f32 f64 c64 c128 string utc
 syntax keyword tesselConstant true false inf nan pi index
 
 syntax match tesselCall "\<\h\w*\ze("

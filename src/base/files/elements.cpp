@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/errors.h"
+#include "base/types/catalogue_types.h"
 
 namespace tessel::files {
 namespace {
@@ -118,8 +119,15 @@ const std::byte* pack(const Element& element, const std::byte* elements, std::in
                       Bytes& buffer) {
   if (is_packed(element, elements, count)) return elements;
   buffer.resize(count * packed_bytes(element));
+  // Where a name was read is no part of its value.
+  std::vector<std::size_t> lines;
+  for (std::size_t offset = 0; const auto& field : element.fields) {
+    if (field.name.ends_with(kLineField)) lines.push_back(offset);
+    offset += field.number.bytes;
+  }
   std::byte* out = buffer.data();
   for (std::int64_t i = 0; i < count; ++i) {
+    std::byte* const first = out;
     for (const auto& field : element.fields) {
       std::memcpy(out, elements + i * element.bytes + field.offset, field.number.bytes);
       const int width = float_bytes(field.number);
@@ -128,6 +136,7 @@ const std::byte* pack(const Element& element, const std::byte* elements, std::in
       for (int at = 0; width && at < field.number.bytes; at += width) make_canonical(out + at);
       out += field.number.bytes;
     }
+    for (const std::size_t line : lines) std::memset(first + line, 0, sizeof(std::int64_t));
   }
   return buffer.data();
 }

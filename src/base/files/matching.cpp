@@ -1,4 +1,5 @@
 #include "base/files/matching.h"
+#include "base/types/catalogue_types.h"
 
 #include <fmt/format.h>
 
@@ -13,7 +14,7 @@ bool is_sparse(const Source& source) { return dynamic_cast<const SparseSource*>(
 
 /// Returns the type of the file's elements, and adds the dimensions that lie inside `type`.
 Type item_of(const Source& source, Type type, Shape& inner) {
-  while (!is_sparse(source) && !type.fields.empty()) {
+  while (!is_sparse(source) && !type.fields.empty() && !is_catalogue_type(type)) {
     const bool is_row = type.kind == Type::Kind::small;
     const bool is_like_a_row =
         !source.element.is_record() &&
@@ -72,8 +73,8 @@ std::string explain_mismatch(const Source& source, const Declared& array) {
 Match match_source(const Source& source, const Declared& array) {
   if (source.element.fields.empty())
     throw Malformed(
-        "expected numbers, but found text, dates or other objects. Number them first, as "
-        "`numpy.unique(names, return_inverse=True)` does");
+        "expected numbers, but found text, dates or other objects. A table or an .npy file can "
+        "give a `string` or a `utc`");
   Shape inner;
   Match match{.item = item_of(source, array.element, inner), .view = {array.shape}};
   match.view.shape.insert(match.view.shape.end(), inner.begin(), inner.end());

@@ -94,7 +94,7 @@ std::unique_ptr<Source> open_format(Format format, const Location& location, con
     case Format::memory:
       return open_argument(location.memory, location.name);
     case Format::npy:
-      return open_npy(plain_contents(std::move(file)));
+      return open_npy(plain_contents(std::move(file)), array.element);
     case Format::npz:
       return open_npz(std::move(file), location);
     case Format::matrix_market:

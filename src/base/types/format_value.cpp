@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "base/kernel/ranges.h"
+#include "base/types/catalogue_types.h"
 #include "base/types/scalars.h"
 #include "base/types/values.h"
 
@@ -110,6 +111,8 @@ bool has_huge_number(std::string_view spec) {
 
 std::string format_value(const Type& type, const std::byte* value, std::string_view spec) {
   if (type.name == kExcerptName) return format_excerpt(type, value, spec);
+  if (is_short_string(type)) return format_scalar(text_of_short_string(value), spec);
+  if (is_utc(type)) return format_scalar(format_utc(from_bytes<std::int64_t>(value)), spec);
   if (type.kind == Kind::tuple) return format_tuple(type, value, spec);
   if (type.kind == Kind::small || type.kind == Kind::region) return format_list(type, value, spec);
   if (type.kind == Kind::boolean) return format_scalar(*value != std::byte{0}, spec);
@@ -124,7 +127,7 @@ std::optional<std::string> check_format(const Type& type, std::string_view spec)
   if (spec.empty()) return std::nullopt;
   if (type.kind == Kind::region) return "a region takes no format";
   if (type.name == kExcerptName) return check_format(type.fields.back(), spec);
-  if (type.kind == Kind::tuple || type.kind == Kind::small) {
+  if (type.is_composite() && !is_catalogue_type(type)) {
     for (const Type& field : type.fields)
       if (auto problem = check_format(field, spec)) return problem;
     return std::nullopt;

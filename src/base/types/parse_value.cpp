@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/kernel/ranges.h"
 #include "base/scanner.h"
+#include "base/types/catalogue_types.h"
 #include "base/types/scalars.h"
 #include "base/types/subnormals.h"
 #include "base/types/values.h"
@@ -16,6 +17,12 @@ namespace {
 
 using Kind = Type::Kind;
 
+std::optional<Bytes> cell_in(const Type& type, std::string_view text) {
+  if (is_short_string(type)) return to_short_string(text);
+  const std::optional<std::int64_t> time = parse_utc(text);
+  return time ? std::optional(to_bytes(*time)) : std::nullopt;
+}
+
 /// Each `read` takes a value from the front of the text, and says whether there was one.
 class Reader : public Scanner {
  public:
@@ -23,6 +30,7 @@ class Reader : public Scanner {
 
   bool read(const Type& type, std::byte* out) {
     if (type.is_scalar()) return with_scalar(type, [&]<class T>(T) { return read_as<T>(out); });
+    if (is_catalogue_type(type)) return read_cell(type, out);
     if (type.kind == Kind::tuple) return read_tuple(type, out);
     if (type.kind == Kind::string) return read_string(out);
     return read_list(type.length, [&](std::size_t i) {
@@ -62,6 +70,14 @@ class Reader : public Scanner {
     text.copy(reinterpret_cast<char*>(out), text.size());
     rest.remove_prefix(text.size());
     return take(quote);
+  }
+
+  bool read_cell(const Type& type, std::byte* out) {
+    Bytes text(Type::kStringBytes);
+    const auto cell = read_string(text.data()) ? cell_in(type, reinterpret_cast<char*>(text.data()))
+                                               : std::nullopt;
+    if (cell) std::ranges::copy(*cell, out);
+    return cell.has_value();
   }
 
   std::string_view take_field_name() {
@@ -133,6 +149,8 @@ std::string expectation(const Type& type) {
   if (type.is_float()) return "a number such as 0.5 or 1e-6";
   if (type.is_complex()) return "a number such as 1.5-2i";
   if (type.kind == Kind::region) return "a range for each dimension, as in [0..8, 0..6 by 2]";
+  if (is_utc(type)) return "a time such as 2026-03-14T09:26:53.5";
+  if (is_short_string(type)) return fmt::format("at most {} bytes", kShortStringBytes);
   if (!type.field_names.empty())
     return fmt::format("its {} values in brackets, with commas between them: ({})",
                        type.fields.size(), fmt::join(type.field_names, ", "));
@@ -151,6 +169,7 @@ Bytes parse_value(std::string_view name, const Type& type, std::string_view text
     text.copy(reinterpret_cast<char*>(value.data()), text.size());
     return value;
   }
+  if (auto cell = is_catalogue_type(type) ? cell_in(type, text) : std::nullopt) return *cell;
   const auto reads_as = [&](const Type& spelt) {
     Reader reader(text);
     std::ranges::fill(value, std::byte{});

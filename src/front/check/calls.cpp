@@ -4,6 +4,7 @@
 
 #include "front/check/ambiguous_tuples.h"
 #include "front/check/builtins.h"
+#include "front/check/catalogues.h"
 #include "front/check/conversions.h"
 #include "front/check/derive/derived_functions.h"
 #include "front/check/effects.h"
@@ -41,6 +42,7 @@ Expr convert_explicitly(Context& context, const Type& type, const Syntax& call) 
     throw Mistake("argument-count", call.span, "a conversion takes one value")
         .help("`complex(re, im)` makes a complex number");
   Expr value = check_value(context, call.operands[1]);
+  if (std::optional<Expr> cell = convert_cell(context, value, type)) return std::move(*cell);
   if (type.is_number() && value.type == Type{Type::Kind::string})
     return ask(context, TextVerb::parse, {{"", std::move(value)}}, type, call.span);
   if (!type.is_scalar() || !value.type.is_scalar() ||
@@ -306,10 +308,16 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
   // For the library's noise, which must differ between the fields of a group: 0, 1, ...
   if (callee.text == "field_number" && context.names.module->is_library)
     return integer(call.expansion ? call.expansion->field->number : 0);
+  // For the library's messages: the line of the table that a name came from, or 0.
+  if (callee.text == "source_line" && context.names.module->is_library) {
+    const Expr key = check_value(context, call.operands[1]);
+    return is_short_string(key.type) ? field_of(key, 1) : integer(0);
+  }
   const Entity named = is_derived ? check_builtin(context, callee.operands[0].text, callee)
                                   : look_up(context, name_of(callee), NameKind::callable).entity;
   if (const auto* function = std::get_if<FunctionName>(&named)) {
     if (gives_row(*function->syntax)) misplace_row(function->syntax->name.text, call.span);
+    if (auto sorted = check_whole_sort(context, *function, call)) return sorted;
     const std::vector<syntax::Parameter> parameters =
         for_caller(context, signature_of(*function), function->syntax->parameters);
     Arguments arguments =
@@ -369,6 +377,13 @@ std::optional<Entity> call_function(Context& context, FunctionName function, Arg
                                     Span span) {
   if (gives_row(*function.syntax)) misplace_row(function.syntax->name.text, span);
   return call_with(context, function, std::move(arguments), span, Stands::in_expression);
+}
+
+Expr call_with_values(Context& context, FunctionName function, std::vector<Expr> values,
+                      Span span) {
+  Arguments arguments;
+  for (Expr& value : values) arguments.push_back(ArrayExpr{std::move(value), {}, span});
+  return std::get<Expr>(*call_function(context, std::move(function), std::move(arguments), span));
 }
 
 Entity check_call(Context& context, const Syntax& call) {

@@ -18,6 +18,8 @@ void check_call_statement(Context& context, const Syntax& call);
 std::optional<Entity> call_function(Context& context, FunctionName function, Arguments arguments,
                                     Span span);
 
+Expr call_with_values(Context& context, FunctionName function, std::vector<Expr> values, Span span);
+
 // outside_call.cpp
 bool is_outside_call(const Context& context, const Syntax& call);
 void check_outside_call(Context& context, const Syntax& call);

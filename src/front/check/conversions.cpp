@@ -5,6 +5,7 @@
 #include "base/kernel/scalar.h"
 #include "base/types/scalars.h"
 #include "base/types/values.h"
+#include "front/check/catalogues.h"
 #include "front/check/facts.h"
 #include "front/check/kept_states.h"
 #include "front/check/per_element.h"
@@ -43,7 +44,8 @@ Type common_number(const Expr& left, const Expr& right) {
 
 bool same_shape(const Type& a, const Type& b) {
   auto agree = [](const auto& x, const auto& y) { return x.empty() || y.empty() || x == y; };
-  return a.is_composite() && !is_state(a) && !is_state(b) && a.kind == b.kind &&
+  const auto is_opaque = [](const Type& type) { return is_state(type) || is_catalogue_type(type); };
+  return a.is_composite() && !is_opaque(a) && !is_opaque(b) && a.kind == b.kind &&
          a.length == b.length && a.fields.size() == b.fields.size() && agree(a.name, b.name) &&
          agree(a.field_names, b.field_names);
 }
@@ -191,6 +193,7 @@ Expr convert(Context& context, Expr value, const Type& to) {
 }
 
 Expr coerce(Context& context, Expr value, const Type& to, std::string_view what) {
+  if (std::optional<Expr> text = convert_text(context, value, to)) return std::move(*text);
   if (!converts_implicitly(value.type, to))
     throw Mistake("type-mismatch", value.span, "{} must be {}", what, a_value_of(to))
         .label("this is " + a_value_of(value.type))

@@ -197,6 +197,7 @@ std::vector<Module*> parse_modules(Context& context, SourceFile main,
 }
 
 void check_module(Context& context, Module& module) {
+  if (!module.spellings.empty()) return;  // See `library_function`.
   resolve_names(context, module);
   for_each_definition(context, module, [&](const syntax::Name& name, Entity entity) {
     declare(context, name, std::move(entity));
@@ -211,15 +212,13 @@ void check_module(Context& context, Module& module) {
   }
 }
 
-const Module& library_module(Context& context, const std::string& name) {
+FunctionName library_function(Context& context, const std::string& part, std::string_view name) {
   Loader loader(context, {});
   for (auto& [path, known] : context.modules) loader.order.push_back(&known);
-  Module& module = loader.load(library_source({name}), {});
-  if (module.spellings.empty()) {
-    const Temporarily names(context.names, {});
-    check_module(context, module);
-  }
-  return module;
+  Module& module = loader.load(library_source({part}), {});
+  const Temporarily names(context.names, {});
+  check_module(context, module);
+  return std::get<FunctionName>(context.top_level.at(module.spellings.find(name)->second).entity);
 }
 
 void check_unused(Context& context, Module& module) {

@@ -21,8 +21,8 @@ std::vector<Module*> parse_modules(Context& context, SourceFile main,
 /// Emits a file's statements. Its functions, reductions and records are visible throughout it.
 void check_module(Context& context, Module& module);
 
-/// A part of the library that only the checker's own code calls. It is loaded when first needed.
-const Module& library_module(Context& context, const std::string& name);
+/// For the checker's own code to call. That part of the library is loaded when first needed.
+FunctionName library_function(Context& context, const std::string& part, std::string_view name);
 
 /// Looks for mistakes in the declarations that the program never used.
 void check_unused(Context& context, Module& module);

@@ -7,6 +7,7 @@
 
 #include "base/overloaded.h"
 #include "front/check/builtins.h"
+#include "front/check/catalogues.h"
 
 namespace tessel::check {
 namespace {
@@ -118,6 +119,7 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Na
     if (name == solver) return "add `import solvers`";
   if (name == "solve" || name == "cholesky" || name == "symmetric_eigen")
     return "add `import matrices`";
+  if (name == "index_in" || name == "pack") return "add `import catalogues`";
   if (name == "index")
     return "only `accumulate` sees `index`; elsewhere name one, as in `[i in Rays]`";
   if (wanted == NameKind::anything && !context.domains.empty() && (name == "i" || name == "j"))
@@ -141,6 +143,8 @@ void declare_builtins(Context& context) {
   for (Type::Kind kind : {boolean, i32, i64, f32, f64, c64, c128, string})
     add(to_string(Type{kind}), Type{kind});
   add("strings", Type::strings());
+  add(std::string(kShortString), short_string_type());
+  add("utc", utc_type());
   add("inf", real(INFINITY));
   add("nan", real(NAN));
   add("pi", real(std::numbers::pi));

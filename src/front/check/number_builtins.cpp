@@ -1,5 +1,6 @@
 // The type rules of the functions in kernel/builtins.h.
 #include "front/check/builtins.h"
+#include "front/check/catalogues.h"
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
 #include "front/check/names.h"
@@ -14,6 +15,7 @@ enum Takes {
   kIntegers = 1,
   kFloats = 2,
   kComplex = 4,
+  kTimes = 8,
   kReals = kIntegers | kFloats,
   kNumbers = kReals | kComplex
 };
@@ -26,6 +28,7 @@ std::vector<Expr> alike(const BuiltinCall& call, int takes) {
   Expr widest;
   for (const Syntax& argument : call.arguments) {
     const Expr& value = values.emplace_back(check_value(call.context, argument));
+    if ((takes & kTimes) && is_utc(values[0].type)) continue;
     const bool suits = value.type.is_integer() || (value.type.is_float() && (takes & kFloats)) ||
                        (value.type.is_complex() && (takes & kComplex));
     if (!suits)
@@ -36,6 +39,7 @@ std::vector<Expr> alike(const BuiltinCall& call, int takes) {
                                    : "it takes real numbers");
     widest = *meet(values.size() == 1 ? value : widest, value);
   }
+  if (is_utc(values[0].type)) return values;
   if (widest.type.is_integer() && !(takes & kIntegers)) widest.type = Type::real();
   for (Expr& value : values) value = coerce(call.context, std::move(value), widest.type, "this");
   return values;
@@ -56,6 +60,8 @@ BuiltinRule plain(Builtin function, std::size_t count, int takes,
                   Type (*result)(const Type&) = same) {
   return {count, count, [=](const BuiltinCall& call) {
             std::vector<Expr> values = alike(call, takes);
+            if (is_utc(values[0].type))
+              return apply_to_times(call.context, function, values, call.span);
             const Type type = result(values[0].type);
             return builtin(function, type, std::move(values));
           }};
@@ -63,7 +69,9 @@ BuiltinRule plain(Builtin function, std::size_t count, int takes,
 
 BuiltinRule extreme(Builtin function) {
   return {2, kMostOperands, [=](const BuiltinCall& call) {
-            std::vector<Expr> values = alike(call, kReals);
+            std::vector<Expr> values = alike(call, kReals | kTimes);
+            if (is_utc(values[0].type))
+              return apply_to_times(call.context, function, values, call.span);
             Expr best = std::move(values[0]);
             for (Expr& value : std::span(values).subspan(1)) {
               const Type type = value.type;
@@ -132,7 +140,7 @@ void add_number_builtins(BuiltinRules& rules) {
   for (const B f : {B::min, B::max}) rules[name_of(f)] = extreme(f);
   for (const B f : {B::abs, B::real, B::imag}) rules[name_of(f)] = plain(f, 1, kNumbers, real_part);
   for (const B f : {B::is_nan, B::is_inf, B::is_finite})
-    rules[name_of(f)] = plain(f, 1, kNumbers, flag);
+    rules[name_of(f)] = plain(f, 1, f == B::is_nan ? kNumbers | kTimes : kNumbers, flag);
   for (const B f : {B::bit_not, B::bit_count}) rules[name_of(f)] = plain(f, 1, kIntegers);
   rules["div"] = {2, 2, floor_quotient};
   rules["clamp"] = plain(B::clamp, 3, kReals);

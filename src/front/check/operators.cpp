@@ -5,6 +5,7 @@
 
 #include "base/kernel/arithmetic.h"
 #include "base/types/values.h"
+#include "front/check/catalogues.h"
 #include "front/check/conversions.h"
 #include "front/check/facts.h"
 #include "front/check/kept_states.h"
@@ -233,7 +234,7 @@ Expr on_composites(Context& context, Operator op, Expr left, Expr right, Span sp
 Expr apply_unary(Context& context, Operator op, Expr operand, Span span) {
   if (op == Operator::logical_not)
     return negation(coerce(context, std::move(operand), Type::boolean(), "the operand of `not`"));
-  if (operand.type.is_composite())
+  if (operand.type.is_composite() && !is_catalogue_type(operand.type))
     return map_parts(context, list(std::move(operand)), [&](std::vector<Expr> part, std::size_t) {
       return apply_unary(context, op, std::move(part[0]), span);
     });
@@ -251,6 +252,8 @@ Expr apply_unary(Context& context, Operator op, Expr operand, Span span) {
 }
 
 Expr apply_binary(Context& context, Operator op, Expr left, Expr right, Span span) {
+  if (is_catalogue_type(left.type) || is_catalogue_type(right.type))
+    return with_span(apply_to_cells(context, op, std::move(left), std::move(right), span), span);
   const bool composite = left.type.is_composite() || right.type.is_composite();
   return with_span((composite ? on_composites : on_any_scalars)(context, op, std::move(left),
                                                                 std::move(right), span),

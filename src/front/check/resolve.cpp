@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/overloaded.h"
+#include "front/check/catalogues.h"
 #include "front/check/derive/derived_functions.h"
 
 namespace tessel::check {
@@ -149,6 +150,10 @@ class Resolver {
   void visit(syntax::TypeExpr& type) {
     if (!type.name.empty()) type.meanings = meanings_of(type.name);
     visit_all(type.parts, type.extent, type.border);
+    for (syntax::TypeExpr& part : type.parts)
+      if (type.kind == syntax::TypeExpr::Kind::tuple || type.kind == syntax::TypeExpr::Kind::array)
+        std::ranges::replace(part.meanings, context_.builtins.spellings.at("string"),
+                             context_.builtins.spellings.find(kShortString)->second);
     const Pushed scope(scopes_);
     for (syntax::Name& field : type.field_names) declare(field);
   }

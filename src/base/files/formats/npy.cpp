@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/files/formats/npy_catalogue.h"
 #include "base/files/formats/python_literal.h"
+#include "base/types/catalogue_types.h"
 
 namespace tessel::files {
 namespace {
@@ -81,6 +83,26 @@ Element parse_type(const Literal& descr) {
   return record;
 }
 
+/// Those that `wanted` declares as names or times, and that the file has as text or dates.
+std::vector<OtherField> names_and_times(const Literal& descr, const Type& wanted) {
+  std::vector<OtherField> fields;
+  const auto offer = [&](const std::string& name, const Literal& code, const Type& type,
+                         std::size_t offset) {
+    const bool is_text = code.text.starts_with("|S") || code.text.starts_with("<U");
+    if ((is_short_string(type) && is_text) || (is_utc(type) && code.text.starts_with("<M8")))
+      fields.push_back({name, code.text, offset, parse_type(code).bytes});
+  };
+  if (descr.kind == Literal::Kind::text) offer("", descr, wanted, 0);
+  for (std::size_t offset = 0; const Literal& field : descr.items) {
+    const std::string& name = field.items[0].text;
+    for (std::size_t i = 0; i < wanted.fields.size() && field.items.size() == 2; ++i)
+      if (wanted.kind == Type::Kind::tuple && field_name(wanted, i) == name)
+        offer(name, field.items[1], wanted.fields[i], offset);
+    offset += parse_type({.kind = Literal::Kind::sequence, .items = {field}}).bytes;
+  }
+  return fields;
+}
+
 /// A name that came from a header still has its escapes.
 std::string in_quotes(const std::string& name) {
   const bool has_bare_apostrophe = name.find('\'') != name.npos && name.find('"') == name.npos;
@@ -121,6 +143,8 @@ std::string read_header(ByteSource& contents, std::int64_t& end) {
 }  // namespace
 
 std::string npy_description(const Type& type) {
+  if (is_short_string(type)) return fmt::format("'|S{}'", size_of(type));
+  if (is_utc(type)) return "'<M8[us]'";
   if (type.kind != Type::Kind::tuple) {
     const Number number = element_of(type).fields[0].number;
     return fmt::format("'{}{}{}'", number.bytes == 1 ? '|' : '<', "biufc"[int(number.kind)],
@@ -158,6 +182,17 @@ std::unique_ptr<StridedSource> open_npy(std::unique_ptr<ByteSource> contents) {
   array->strides = packed_strides(array->shape, item, entry(header, "fortran_order").number != 0);
   array->contents = std::move(contents);
   return array;
+}
+
+std::unique_ptr<DenseSource> open_npy(std::unique_ptr<ByteSource> contents, const Type& wanted) {
+  std::unique_ptr<StridedSource> array = open_npy(std::move(contents));
+  Shape inner;
+  const Type& item = unfold(wanted, inner);
+  if (!is_catalogue_type(item) && std::ranges::none_of(item.fields, is_catalogue_type))
+    return array;
+  std::int64_t end = 0;
+  const Literal header = Literal::parse(read_header(*array->contents, end));
+  return with_names_and_times(std::move(array), names_and_times(entry(header, "descr"), item));
 }
 
 std::string npy_header(const Type& element, Shape shape) {

@@ -7,6 +7,8 @@ namespace tessel::files {
 
 /// Checks that the contents are long enough for the array that the header describes.
 std::unique_ptr<StridedSource> open_npy(std::unique_ptr<ByteSource> contents);
+/// The same, but it also gives the text and dates that `wanted` declares as names and times.
+std::unique_ptr<DenseSource> open_npy(std::unique_ptr<ByteSource> contents, const Type& wanted);
 
 /// All that comes before the elements, which are packed and in row-major order. Small arrays
 /// become further dimensions, and tuples and records structured types.

@@ -141,8 +141,14 @@ class OtherHeaders {
 
   void see_row(const TableLayout& layout, const Cells& cells, LineNumber line) const {
     const auto may_be_number = [&](const Column& column) {
-      return !column.patterns.empty() || starts_as_number(cells[column.index]);
+      return !column.patterns.empty() || column.kind == CellKind::name ||
+             starts_as_number(cells[column.index]);
     };
+    // Where only names are read, no cell can be wrong.
+    if (std::ranges::count(layout.columns, CellKind::name, &Column::kind) ==
+            std::ssize(layout.columns) &&
+        names_.size() > 1 && count_names(cells) == names_.size())
+      refuse(line);
     if (names_.empty() || std::ranges::all_of(layout.columns, may_be_number) ||
         !layout.reads_text(cells))
       return;
@@ -342,7 +348,7 @@ class Audit {
                                  (layout_.separator != ',' || row.find('"') != kNone);
     if (!may_show_commas && (layout_.has_points || row.find('.') == kNone)) return;
     for (const Column& column : layout_.columns)
-      if (column.index < cells_.size())
+      if (column.index < cells_.size() && column.kind == CellKind::number)
         note_mark(cells_[column.index], layout_.has_commas, layout_.has_points);
   }
 

@@ -128,7 +128,7 @@ class Header {
   /// Such as `station,2019,2020`, above numbers in the columns that are wanted.
   [[nodiscard]] bool is_of_a_pivot_table() const {
     return !is_number(names_[0]) && std::ranges::all_of(reading_.columns, [&](const auto& column) {
-      return !column.patterns.empty() || reading_.held[column.index].numbers;
+      return !column.takes_numbers() || reading_.held[column.index].numbers;
     });
   }
 

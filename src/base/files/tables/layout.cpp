@@ -36,7 +36,10 @@ bool TableLayout::fits(const Cells& cells) const {
 
 bool TableLayout::reads_text(const Cells& cells) const {
   return std::ranges::any_of(columns, [&](const Column& column) {
-    return column.patterns.empty() && is_text(cells[column.index]);
+    const std::string_view cell = cells[column.index];
+    if (column.kind == CellKind::time)
+      return !starts_as_number(cell) && is_text(cell) && cell != "NaT";
+    return column.takes_numbers() && is_text(cell);
   });
 }
 

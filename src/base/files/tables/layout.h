@@ -12,8 +12,8 @@
 #include <map>
 #include <set>
 
-#include "base/files/elements.h"
 #include "base/files/tables/cursor.h"
+#include "base/files/tables/fields.h"
 
 namespace tessel::files {
 
@@ -24,6 +24,9 @@ struct TableLayout {
     std::size_t index = 0;
     /// If it has any, it is not read, but chooses the rows in which it matches one.
     std::vector<std::string> patterns;
+    CellKind kind = CellKind::number;
+
+    bool takes_numbers() const { return patterns.empty() && kind == CellKind::number; }
   };
   /// What the path's options say of the lines that could be read in two ways.
   struct Stated {
@@ -70,7 +73,7 @@ struct TableLayout {
   bool is_empty_row(std::string_view line) const;
   /// Whether they are as many as a row has, but for empty ones at the end.
   bool fits(const Cells& cells) const;
-  /// Of cells that fit: whether any that is read holds text.
+  /// Of cells that fit: whether any holds text in the place of a number or a time.
   bool reads_text(const Cells& cells) const;
   bool chooses(const Cells& cells) const;
   /// It fits, and could be read.

@@ -13,6 +13,7 @@
 #include "base/files/strided.h"
 #include "base/files/tables/layout.h"
 #include "base/scanner.h"
+#include "base/types/catalogue_types.h"
 
 namespace tessel::files {
 namespace {
@@ -63,20 +64,26 @@ std::string quoted(const std::map<std::int64_t, std::string>& lines) {
 
 class Table : public BufferedSource {
  public:
-  Table(std::unique_ptr<ByteSource> contents, const std::string& choices, const Type& wanted)
+  /// A list of names or of times is the column called `own_name`, unless the choices name another.
+  Table(std::unique_ptr<ByteSource> contents, const std::string& choices, const Type& wanted,
+        const std::string& own_name = "")
       : contents_(std::move(contents)) {
-    const std::string chosen = obey(choices);
-    const bool is_record = !wanted.field_names.empty();
+    std::string chosen = obey(choices);
+    if (chosen.empty() && is_catalogue_type(wanted)) chosen = own_name;
+    const bool is_record = !wanted.field_names.empty() && !is_catalogue_type(wanted);
     if (is_record && !chosen.empty())
       throw Malformed(
           "a record takes its columns by its fields' names, so name none after the colon");
     std::vector<Column> columns;
-    for (const Element::Field& field : element_of(wanted).fields)
-      columns.push_back({is_record ? field.name : chosen, field.number, columns.size()});
+    for (const TableField& field : table_fields(wanted))
+      columns.push_back(
+          {is_record ? field.name : chosen, field.number, columns.size(), {}, field.kind});
     if (columns.empty()) throw Malformed("its declared elements hold no numbers");
-    if (is_record) {
+    if (is_record || (is_catalogue_type(wanted) && !chosen.empty())) {
       survey(columns, ColumnChoice::by_name);
       element = parsed(element_of(wanted));
+    } else if (!std::ranges::all_of(columns, &Column::takes_numbers)) {
+      throw Malformed("names and times are found by their columns' names, so declare a record");
     } else if (!chosen.empty()) {
       survey({columns[0]}, ColumnChoice::by_name);
       element = parsed(Element::of(columns[0].wanted));
@@ -136,6 +143,8 @@ class Table : public BufferedSource {
         stated_.units_index = units;
       } else if (word == "row_names=none" || word == "row_names=skip") {
         stated_.has_row_names = word == "row_names=skip";
+      } else if (word == "dates=dmy" || word == "dates=mdy") {
+        date_order_ = word == "dates=dmy" ? DateOrder::day_first : DateOrder::month_first;
       } else if (word == "totals=none") {
         stated_.may_have_totals = false;
       } else if (const std::size_t equals = word.find('='); equals != word.npos) {
@@ -164,8 +173,11 @@ class Table : public BufferedSource {
       if (!row) throw Malformed("it has become shorter while it was read");
       if (next_row_ < first) continue;
       layout_.split(*row, cursor_->place().lines, cells_);
-      for (const Column& column : columns)
-        if (column.patterns.empty()) values_.push_back(value_in(column));
+      for (const Column& column : columns) {
+        if (column.takes_numbers()) values_.push_back(value_in(column));
+        if (column.kind == CellKind::time) values_.push_back(time_in(column));
+        if (column.kind == CellKind::name) add_name(column, *row);
+      }
     }
     return std::as_bytes(std::span(values_));
   }
@@ -228,6 +240,36 @@ class Table : public BufferedSource {
     return std::bit_cast<std::int64_t>(*value);
   }
 
+  void add_name(const Column& column, std::string_view row) {
+    const std::string_view cell = cells_[column.index];
+    const std::string_view before = row.substr(0, cell.empty() ? 0 : cell.data() - row.data());
+    const bool is_quoted = before.substr(0, before.find_last_not_of(" \t") + 1).ends_with('"');
+    buffer_.clear();
+    for (std::size_t i = 0; i < cell.size(); ++i) {
+      buffer_ += cell[i];
+      if (is_quoted && cell[i] == '"') ++i;  // Two stand for one.
+    }
+    const std::optional<Bytes> name = to_short_string(buffer_, cursor_->place().lines);
+    if (!name)
+      refuse(column, fmt::format("a name of at most {} bytes", kShortStringBytes),
+             "Shorten it, or leave that field out");
+    const std::size_t end = values_.size();
+    values_.resize(end + name->size() / sizeof values_[0]);
+    std::memcpy(&values_[end], name->data(), name->size());
+  }
+
+  [[nodiscard]] std::int64_t time_in(const Column& column) const {
+    const std::string_view cell = cells_[column.index];
+    if (is_missing(cell)) return kNoTime;
+    if (const auto time = parse_utc(cell, date_order_)) return *time;
+    if (date_order_ == DateOrder::year_first &&
+        (parse_utc(cell, DateOrder::day_first) || parse_utc(cell, DateOrder::month_first)))
+      refuse(column, "a date with one meaning",
+             "Add :dates=dmy to the path if days come first, or :dates=mdy if months do");
+    refuse(column, "a time such as 2026-03-14T09:26:53.5",
+           "Correct it, give its year four digits, or leave the cell empty");
+  }
+
   std::int64_t integer_in(const Column& column, std::string_view word) const {
     std::int64_t value = 0;
     const auto [end, error] = std::from_chars(word.begin(), word.end(), value);
@@ -237,7 +279,7 @@ class Table : public BufferedSource {
         refuse(column, "a whole number",
                is_missing(word) || real_in(word)
                    ? "Correct it, or declare it f64, for which an empty cell is NaN"
-                   : "Write only the number. Text can choose rows, as in FILE:phase=P");
+                   : "Write only the number, or declare it `string` or `utc`");
       value = std::int64_t(real);
     }
     if (column.wanted.bytes == 4 && value != std::int32_t(value))
@@ -250,6 +292,7 @@ class Table : public BufferedSource {
   std::map<std::string, std::vector<std::string>> patterns_;  // That choose rows, by column.
   TableLayout::Stated stated_;
   bool is_matrix_ = false;
+  DateOrder date_order_ = DateOrder::year_first;
 
   std::optional<TableCursor> cursor_;
   std::int64_t next_row_ = 0;
@@ -267,7 +310,7 @@ TableLayout layout_of_table(std::unique_ptr<ByteSource> contents, const std::str
 
 std::unique_ptr<DenseSource> open_table(std::unique_ptr<ByteSource> contents,
                                         const std::string& choices, const Declared& array) {
-  auto table = std::make_unique<Table>(std::move(contents), choices, array.element);
+  auto table = std::make_unique<Table>(std::move(contents), choices, array.element, array.name);
   // Without numbers, a table shows neither its rows nor its columns.
   if (table->shape == Shape{0, 1} && array.element.is_scalar() && volume(array.shape) == 0)
     table->shape = array.shape;

@@ -94,7 +94,7 @@ Verdict verdict_on_line(TopLines& top, std::size_t index, TableLayout layout) {
   if (std::ranges::none_of(layout.held, &Held::numbers) && !layout.reads_text(cells))
     return Verdict::row;
   for (const TableLayout::Column& column : layout.columns)
-    if (column.patterns.empty() && column.wanted.kind != Number::Kind::boolean &&
+    if (column.takes_numbers() && column.wanted.kind != Number::Kind::boolean &&
         !layout.held[column.index].text)
       layout.held[column.index].numbers = true;
   return verdict_on(cells, layout.held);

@@ -5,6 +5,7 @@
 #include "base/files/old_contents.h"
 #include "base/files/tables/numbers.h"
 #include "base/files/tables/table.h"
+#include "base/types/catalogue_types.h"
 
 namespace tessel::files {
 namespace {
@@ -12,25 +13,24 @@ namespace {
 /// Returns the names of the fields that the table lacks, which go last. Nothing if a column has no
 /// field.
 std::optional<std::vector<std::string>> put_in_order(const TableLayout& layout,
-                                                     const Element& element,
+                                                     const std::vector<TableField>& fields,
                                                      std::vector<std::size_t>& order) {
-  const std::size_t none = element.fields.size();
+  const std::size_t none = fields.size();
   std::vector<std::string> added;
   order.assign(layout.width, none);
   for (std::size_t column = 0; column < std::min(layout.width, layout.names.size()); ++column)
     if (std::ranges::count(layout.names, layout.names[column]) == 1)  // Exact names come first.
       order[column] =
-          std::ranges::find(element.fields, layout.names[column], &Element::Field::name) -
-          element.fields.begin();
+          std::ranges::find(fields, layout.names[column], &TableField::name) - fields.begin();
   for (std::size_t field = 0; field < none; ++field) {
     if (std::ranges::count(order, field) > 0) continue;
     const auto columns =
-        columns_called(Cells(layout.names.begin(), layout.names.end()), element.fields[field].name);
+        columns_called(Cells(layout.names.begin(), layout.names.end()), fields[field].name);
     if (!columns.empty() && columns[0] < layout.width && order[columns[0]] == none) {
       order[columns[0]] = field;
     } else {
       order.push_back(field);
-      added.push_back(element.fields[field].name);
+      added.push_back(fields[field].name);
     }
   }
   return std::ranges::count(order, none) == 0 ? std::optional(added) : std::nullopt;
@@ -86,10 +86,11 @@ std::optional<TableLayout> layout_for(const Location& old, const Intake& intake)
 
 TableForm::TableForm(const Declared& array, char separator) : separator(separator) {
   std::string header;
-  for (const Element::Field& field : element_of(array.element).fields) {
+  for (const TableField& field : table_fields(array.element)) {
     header += order.empty() ? field.name : separator + field.name;
     order.push_back(order.size());
   }
+  if (is_catalogue_type(array.element)) header = array.name.empty() ? "value" : array.name;
   if (!array.element.field_names.empty()) notes.emplace(0, header);
 }
 
@@ -134,7 +135,7 @@ std::optional<TableForm> form_of_update(const Location& old, const TableLayout& 
   if (!take_notes(*contents_of(std::move(*file)), layout, keeps_remarks, notes, form.remarks))
     return std::nullopt;
   if (!array.element.field_names.empty() && !layout.header.empty()) {
-    const auto added = put_in_order(layout, element_of(array.element), form.order);
+    const auto added = put_in_order(layout, table_fields(array.element), form.order);
     if (!added) return std::nullopt;
     for (auto& [row, line] : notes) {
       const bool is_header = line == layout.header;

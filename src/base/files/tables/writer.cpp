@@ -8,6 +8,7 @@
 
 #include "base/files/elements.h"
 #include "base/files/tables/numbers.h"
+#include "base/types/catalogue_types.h"
 #include "base/types/values.h"
 
 namespace tessel::files {
@@ -47,6 +48,25 @@ void append_cell(fmt::memory_buffer& text, Number number, const std::byte* store
   text.push_back(form.separator);
 }
 
+/// A name is put in quotes unless it is plain.
+void append_text(fmt::memory_buffer& text, CellKind kind, const std::byte* stored, char separator) {
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter >= 0x80 || letter == '.' || letter == '_' ||
+           letter == '-' || letter == ':';
+  };
+  if (kind == CellKind::time) {
+    text.append(format_utc(from_bytes<std::int64_t>(stored)));
+  } else if (const std::string_view name = text_of_short_string(stored);
+             !name.empty() && std::ranges::all_of(name, is_plain)) {
+    text.append(name);
+  } else {
+    text.push_back('"');
+    for (const char letter : name) text.append(std::string(letter == '"' ? 2 : 1, letter));
+    text.push_back('"');
+  }
+  text.push_back(separator);
+}
+
 /// Whether a reader could take the first of these rows for the columns' numbers.
 bool would_be_doubted(std::string_view text, char separator) {
   std::vector<std::string_view> rows;
@@ -80,9 +100,7 @@ void copy_to_table(const Declared& array, TableForm form, const FileDescriptor& 
     out.write(std::string_view(text.data(), text.size()));
     text.clear();
   };
-  std::vector<std::size_t> offsets{0};
-  for (const Element::Field& field : element.fields)
-    offsets.push_back(offsets.back() + field.number.bytes);
+  const std::vector<TableField> fields = table_fields(array.element);
   const auto add_notes_before = [&](std::int64_t row) {
     while (!form.notes.empty() && form.notes.begin()->first <= row)
       text.append(form.notes.extract(form.notes.begin()).mapped() + '\n');
@@ -98,8 +116,13 @@ void copy_to_table(const Declared& array, TableForm form, const FileDescriptor& 
     stored.resize(std::min(step, count - done) * bytes);
     draft.read_at(done * bytes, stored);
     for (const std::byte* next = stored.data(); next != stored.data() + stored.size();) {
-      for (const std::size_t field : form.order)
-        append_cell(text, element.fields[field].number, next + offsets[field], form);
+      for (const std::size_t place : form.order) {
+        const TableField& field = fields[place];
+        if (field.kind == CellKind::number)
+          append_cell(text, field.number, next + field.offset, form);
+        else
+          append_text(text, field.kind, next + field.offset, form.separator);
+      }
       next += bytes;
       if (++done % columns != 0) continue;
       if (const auto remark = form.remarks.extract(done / columns - 1)) {

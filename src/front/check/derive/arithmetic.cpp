@@ -153,12 +153,8 @@ Expr substituted(Expr expr, const Substitution& values) {
 
 Expr call_library(Derivation& derivation, std::string_view name, std::vector<Expr> arguments) {
   Context& context = derivation.context;
-  const Module& module = library_module(context, "derivatives");
-  const auto function =
-      std::get<FunctionName>(context.top_level.at(module.spellings.find(name)->second).entity);
-  Arguments passed;
-  for (Expr& value : arguments) passed.push_back(ArrayExpr{std::move(value), {}, derivation.place});
-  return std::get<Expr>(*call_function(context, function, std::move(passed), derivation.place));
+  return call_with_values(context, library_function(context, "derivatives", name),
+                          std::move(arguments), derivation.place);
 }
 
 }  // namespace tessel::check::derive
