@@ -158,9 +158,10 @@ std::vector<std::string> JobDirectory::addresses(std::size_t limit) const {
 
 std::vector<std::string> JobDirectory::leading_addresses() const {
   std::vector<std::string> addresses;
+  std::optional<OwnFolder> all;
+  if_possible([&] { all = folder_->find_folder(kAddresses); });
   for (const char* name : {kClientName, kCoordinatorName}) {
     if_possible([&] {
-      const auto all = folder_->find_folder(kAddresses);
       if (const auto address = all ? all->read(name) : std::nullopt; address && !address->empty())
         addresses.push_back(*address);
     });

@@ -13,10 +13,13 @@ constexpr std::size_t kAddressesPerLook = 8, kLargeJob = 32;
 /// If each node of a large job kept calling others at random, the calls would grow with the square
 /// of their number. So it calls the client and the coordinator, and one stranger whenever the
 /// number of its looks has doubled, in case both of those are gone.
-std::vector<protocol::Peer> peers_to_call(const JobDirectory& directory, std::uint64_t looks) {
+std::vector<protocol::Peer> peers_to_call(const JobDirectory& directory, std::uint64_t looks,
+                                          bool is_large) {
   constexpr std::uint64_t kFirstStranger = 4, kMostBetweenStrangers = 32;
-  if (!directory.has_more_addresses_than(kLargeJob)) return directory.addresses(kAddressesPerLook);
+  if (!is_large) return directory.addresses(kAddressesPerLook);
   std::vector<protocol::Peer> peers = directory.leading_addresses();
+  // The client would only name the coordinator, and a handshake with each node takes it as long.
+  if (looks == 0 && peers.size() > 1) peers.erase(peers.begin());
   if (looks >= kFirstStranger &&
       (std::has_single_bit(looks) || looks % kMostBetweenStrangers == 0)) {
     for (protocol::Peer& peer : directory.addresses(1))
@@ -46,7 +49,8 @@ Mesh::Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& ho
       directory_(directory),
       handlers_(std::move(handlers)),
       security_(directory.security()),
-      addresses_(peers_to_call(directory, 0)),
+      was_large_(directory.has_more_addresses_than(kLargeJob)),
+      addresses_(peers_to_call(directory, 0, was_large_)),
       looker_(loop) {
   if (!host.empty()) {
     listener_.emplace(loop, security_, host, ports, [this](auto made) { accept(std::move(made)); });
@@ -107,7 +111,8 @@ void Mesh::part_from(protocol::Peer peer) {
 std::vector<protocol::Peer> Mesh::look_up() {
   if (!std::exchange(looking_, true)) {
     looker_.run([this, looks = ++looks_]() -> net::Callback {
-      return [this, found = peers_to_call(directory_, looks)] {
+      const bool is_large = directory_.has_more_addresses_than(kLargeJob);
+      return [this, found = peers_to_call(directory_, looks, is_large)] {
         addresses_ = found;
         looking_ = false;
       };

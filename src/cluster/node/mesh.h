@@ -48,6 +48,8 @@ class Mesh final : public protocol::Messenger {
   /// Each end sends an empty frame as its last, and keeps what follows for the next connection.
   void hang_up(const protocol::Peer& peer) override;
 
+  /// Whether the directory had many addresses when this was made.
+  bool is_of_a_large_job() const { return was_large_; }
   /// Whether all that was sent has left this process.
   bool flushed() const;
 
@@ -85,6 +87,7 @@ class Mesh final : public protocol::Messenger {
   std::map<protocol::Peer, Line> lines_;
   std::map<protocol::Peer, net::Clock::duration> patience_;  // With those who were called in vain.
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  const bool was_large_;
   std::vector<protocol::Peer> addresses_;
   bool looking_ = false;
   std::uint64_t looks_ = 0;

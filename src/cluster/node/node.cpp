@@ -166,7 +166,10 @@ class Node {
     waits_.push_back(loop_.on_signal(SIGINT, [this] { leave(ExitStatus::try_later); }));
     waits_.push_back(loop_.on_signal(SIGUSR1, [this] { machine_.stop_job(); }));
     waits_.push_back(loop_.every(protocol::kTickLength, [this] { tick(); }));
-    directory_.publish(address_name(), mesh_.self());
+    // A server makes one file at a time in a folder. Others need this one only if the coordinator
+    // and the client are lost.
+    has_published_ = !mesh_.is_of_a_large_job();
+    if (has_published_) directory_.publish(address_name(), mesh_.self());
     // This machine may not share the submitter's home.
     BuildHold build(directory_.keys_name(), sees_job_ ? options_.job_directory : "");
     tick();
@@ -174,8 +177,8 @@ class Node {
     crew_.close();
     crew_.dismiss();
     if (beats_) directory_.stop_beating();
-    directory_.withdraw(address_name(), mesh_.self());
-    directory_.withdraw(JobDirectory::kCoordinatorName, mesh_.self());
+    if (has_published_) directory_.withdraw(address_name(), mesh_.self());
+    if (has_advertised_) directory_.withdraw(JobDirectory::kCoordinatorName, mesh_.self());
     const auto& outcome = machine_.ended();
     const auto& job = machine_.member().job();
     if (job && (outcome || status_ == ExitStatus::done)) crew_.disband(*job);
@@ -324,6 +327,11 @@ class Node {
     };
     const bool looks = is_its_turn_to_look();
     hold_stores(looks);
+    if (looks && !std::exchange(has_published_, true))
+      mark_reader_.run([this]() -> net::Callback {
+        if (!directory_.is_lost()) directory_.publish(address_name(), mesh_.self());
+        return nullptr;
+      });
     if (looks) return heed_directory(then);
     mark_reader_.run([then] { return then; });
   }
@@ -366,6 +374,7 @@ class Node {
   void advertise() {
     const int standing = machine_.coordinates() + machine_.leads();
     if (standing <= std::exchange(standing_, standing)) return;
+    has_advertised_ = true;
     noter_.run([this]() -> net::Callback {
       if (!directory_.is_lost()) directory_.publish(JobDirectory::kCoordinatorName, mesh_.self());
       return nullptr;
@@ -451,7 +460,7 @@ class Node {
 
   net::BackgroundThread mark_reader_, noter_;
   std::optional<protocol::Unheard> noted_;
-  bool noting_ = false;
+  bool noting_ = false, has_published_ = false, has_advertised_ = false;
   bool reading_mark_ = false, beats_ = false, has_left_word_ = false;
   std::int64_t ticks_ = 0;
   net::Clock::time_point last_awake_ = net::Clock::now();
