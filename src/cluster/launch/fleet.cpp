@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <future>
 
 namespace tessel::launch {
 namespace {
@@ -30,13 +31,28 @@ Fleet::Fleet(net::Loop& loop, OwnFolder logs, OnExit on_exit)
       on_exit_(std::move(on_exit)),
       child_ended_(loop.on_signal(SIGCHLD, [this] { reap(); })) {}
 
+/// Each start waits for its child to get a core, and for the file server, so several go at once.
 void Fleet::start(std::vector<NodeCommand> commands) {
-  for (NodeCommand& each : commands) {
-    each.command.life = Command::Life::detached;
-    const std::string name = each.name + ".log";
-    if (logs_.has(name)) logs_.rename(name, name + ".old");
-    running_.emplace_back(each, logs_.open(name, O_WRONLY | O_CREAT | O_APPEND));
+  constexpr std::size_t kMostThreads = 64, kCommandsEach = 8;
+  const std::size_t threads = std::min(kMostThreads, 1 + commands.size() / kCommandsEach);
+  std::vector<std::list<Running>> started(threads);
+  const auto start_share = [&](std::size_t share) {
+    for (std::size_t i = share; i < commands.size(); i += threads) {
+      commands[i].command.life = Command::Life::detached;
+      const std::string name = commands[i].name + ".log";
+      if (logs_.has(name)) logs_.rename(name, name + ".old");
+      started[share].emplace_back(commands[i], logs_.open(name, O_WRONLY | O_CREAT | O_APPEND));
+    }
+  };
+  std::vector<std::future<void>> shares;
+  shares.reserve(threads);
+  for (std::size_t share = 0; share < threads; ++share)
+    shares.push_back(std::async(std::launch::async, start_share, share));
+  for (std::size_t share = 0; share < threads; ++share) {
+    shares[share].wait();
+    running_.splice(running_.end(), started[share]);
   }
+  for (std::future<void>& share : shares) share.get();
 }
 
 void Fleet::signal(int number) {

@@ -309,6 +309,8 @@ void Crew::look_around_each_second() {
 /// None comes twice, since a second message would make TCP mend the loss of the first at once.
 std::set<protocol::Peer> Crew::next_to_time() {
   if (!epoch_) return {};
+  // Trips are late while a large job starts, and each late one would bring a dozen more.
+  if (epoch_->roster.holders > epoch_->roster.fan_out && epoch_->running < count()) return {};
   const std::vector<int> seats = epoch_->roster.acquaintances_of(epoch_->seat);
   std::set<protocol::Peer> peers;
   for (int due = epoch_->gauges.round_trips_due(); due > 0; --due) {
