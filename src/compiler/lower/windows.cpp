@@ -104,6 +104,8 @@ std::vector<std::vector<std::int64_t>> window_of(const Builder& builder, const E
   std::vector<std::vector<std::int64_t>> indices(1);
   const bool is_window = reads_window(terms, domain, site);
   if (has_reduction(terms) || !enumerate(builder, domain.region, indices)) return {};
+  // Whether a statement has too many indices must not depend on the sizes of its regions.
+  if (!is_window && site.space.indices.size() + domain.indices.size() > kernel::kMaxRank) return {};
   const bool is_one =
       indices.size() == 1 && uses(terms, site.space.indices) && !reads_sparse(builder, terms);
   if (!(is_window || is_one ||
