@@ -27,8 +27,8 @@ Strip::Strip(const dense::Blocks& blocks, std::int64_t first)
 }
 
 Cores::Cores(const plan::Sweep& sweep, std::span<const plan::ArrayId> arrays,
-             const dense::Point& ghosts)
-    : sweep_(sweep), arrays_(arrays.begin(), arrays.end()) {
+             const dense::Point& ghosts, bool echoes)
+    : sweep_(sweep), arrays_(arrays.begin(), arrays.end()), echoes_(echoes) {
   Margins seen_from_tiles{ghosts, ghosts};
   for (const plan::Operand& operand : sweep.operands) {
     if (!producer_of(operand)) continue;
@@ -90,9 +90,9 @@ dense::Box Cores::of(std::uint32_t stage, int nesting, const dense::Box& strip,
   for (int d = 0; d < core.rank; ++d) {
     if (strip.low[d] > tile.low[d]) core.low[d] += at_strips.below[d];
     if (strip.high[d] < tile.high[d]) core.high[d] -= at_strips.above[d];
-    if (tile.low[d] > region.low[d])
+    if (echoes_ || tile.low[d] > region.low[d])
       core.low[d] = std::max(core.low[d], tile.low[d] + at_tiles.below[d]);
-    if (tile.high[d] < region.high[d])
+    if (echoes_ || tile.high[d] < region.high[d])
       core.high[d] = std::min(core.high[d], tile.high[d] - at_tiles.above[d]);
   }
   return core;

@@ -37,9 +37,10 @@ class Cores {
   static constexpr int kMostNesting = 2;
 
   /// Each of the `arrays` covers the sweep's region, is stored by one stage, and is read only at
-  /// constant shifts. `ghosts` is the widest of theirs along each dimension.
-  Cores(const plan::Sweep& sweep, std::span<const plan::ArrayId> arrays,
-        const dense::Point& ghosts);
+  /// constant shifts. `ghosts` is the widest of theirs along each dimension. If
+  /// a border `echoes` their elements, it needs a shell as another tile would.
+  Cores(const plan::Sweep& sweep, std::span<const plan::ArrayId> arrays, const dense::Point& ghosts,
+        bool echoes);
 
   /// How far beyond a block the stages touch those arrays.
   const Margins& reach() const { return reach_; }
@@ -59,6 +60,7 @@ class Cores {
 
   const plan::Sweep& sweep_;
   std::vector<plan::ArrayId> arrays_;
+  bool echoes_;
   Margins reach_;
   std::vector<ByStage> at_tiles_, at_strips_;  // By nesting.
 };

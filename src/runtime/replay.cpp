@@ -36,6 +36,7 @@ bool Replay::can_window(std::span<const plan::ArrayId> names, int replays) {
   const Binding& binding = *binding_;
   dense::Point ghosts{};
   std::int64_t element_bytes = 0;
+  bool echoes = false;
   for (const plan::ArrayId name : names) {
     const Instance* const array = worker_.instances.name(name).get();
     if (!array->dense || array->region != binding.region()) return false;
@@ -46,10 +47,11 @@ bool Replay::can_window(std::span<const plan::ArrayId> names, int replays) {
     const dense::Format& format = array->dense->format();
     for (int d = 0; d < sweep_.rank; ++d)
       ghosts[d] = std::max({ghosts[d], format.below[d], format.above[d]});
+    echoes |= dense::echoes(format.border);
     element_bytes += std::int64_t(format.element_bytes);
     slide_.windowed[name] = &*array->dense;
   }
-  slide_.cores = &cores_.emplace(sweep_, names, ghosts);
+  slide_.cores = &cores_.emplace(sweep_, names, ghosts, echoes);
   const std::int64_t reach = cores_->reach().below[0] + cores_->reach().above[0];
   return std::ranges::all_of(binding.shares(), [&](const Binding::Share& share) {
     const Strip strip(share.blocks, 0);

@@ -40,7 +40,7 @@ class Pipeline:
                 f"[c in Grid] r -= alpha * (sum[i in Rays](A[i, c] * u[i]) + {self.near('p')})",
                 "[i in Rays] v = sum[c in Grid](A[i, c] * r[c])",
             ]
-        temporary = [f"var q: [Grid] f64 border {self.pick(0, 2)}"]
+        temporary = [f"var q: [Grid] f64 border {self.pick(0, 2, 'wrap', 'reflect', 'clamp')}"]
         return self.pick(
             ["[Grid] p = r + beta * p", f"[Grid] r -= alpha * {self.near('p')}"],
             [f"[Grid] p += alpha * {self.near('r')}", f"[Grid] r += beta * {self.near('p')} * fixed"],
@@ -63,7 +63,7 @@ class Pipeline:
         sums = self.random.sample(["r * r", "p * r", f"r * {self.near('r')}", f"x + {self.near('p')}"], self.pick(1, 2))
         return "\n".join([
             f"region Grid = [{', '.join(f'0..{n}' for n in self.shape)}]",
-            f"var p, r: [Grid] f64 border {self.pick(0, 0.5)}",
+            f"var p, r: [Grid] f64 border {self.pick(0, 0.5, *['wrap', 'reflect'] * (not self.has_product))}",
             "var x, fixed: [Grid] f64 border 1",
             *["region Rays = [0..?]", "input A: [Rays, Grid] f64", "var u, v: [Rays] f64 = 1"] * self.has_product,
             "[c in Grid] { p = random(1, c); r = random(2, c); fixed = random(3, c) }",

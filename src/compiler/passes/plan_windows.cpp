@@ -70,10 +70,7 @@ class Planner {
   /// One stage stores it, at its own index, and all reads are at short constant shifts.
   bool suits_window(ArrayId id) const {
     const Array& array = program_.arrays[id];
-    const auto border = constant_of(array.border);
-    if (!array.is_swappable() || array.may_be_sparse || !array.far_shifts.empty() ||
-        (border != int(Border::none) && border != int(Border::constant)))
-      return false;
+    if (!array.is_swappable() || array.may_be_sparse || !array.far_shifts.empty()) return false;
     std::set<std::uint32_t> stages;
     for (const Task& task : sweep_.tasks) {
       if (const Expr* target = target_of(task); target && array_of(*target) == id) {
