@@ -111,7 +111,7 @@ def test_a_damped_side_that_had_stopped_follows_a_tightened_tolerance(tessel):
 @pytest.mark.parametrize("solver", ["lsqr", "lsmr"])
 def test_watching_a_damped_solver_costs_no_round(tessel, solver):
     program = tessel.write(SIDES + f"print {solver}(apply_all, apply_all, B, X, damping = 0.1, watch = fn(k, r) {{ print r }})")
-    assert [loop["rounds"] for loop in json.loads(tessel("explain", program, "--json").stdout)["loops"]] == [2]
+    assert [loop["rounds"] for loop in json.loads(tessel("explain", program, "--json").stdout)["loops"]] == [2, 2]  # By columns, and by rows.
 
 
 @pytest.mark.parametrize("solver", ["lsqr", "lsmr"])
