@@ -66,4 +66,4 @@ Median ms an iteration at one process of a Zen 3 EPYC, in turn; the second table
 As landed it solves in 0.86 (0.86-0.88) of the former time. At 32 processes, where memory is the limit, nothing changed. What remains over the rival is that products, the search for NaNs and the last sum each read the block again.
 
 ## Not built
-A temporary that passes between stages is still stored whole (Halide would fold its storage). Borders that repeat elements, and strided regions, end a pipeline.
+A temporary that passes between stages was stored whole, until it got [a window](replay.md). Borders that repeat elements, and strided regions, end a pipeline.

@@ -1,0 +1,69 @@
+# Windows and replays: computing a store again in place of making it
+
+**The problem.** On `grid` the main job's sweep runs at the speed of memory, and moves 40 bytes a cell: `r` and `p` are read and written in every trip, and `m` in [every second](deferred-updates.md).
+Only fewer bytes could help. And in any program, an array that passed between the stages of a [pipeline](pipelines.md) was stored whole, although it was dead when the pass ended.
+
+Times are from a quiet virtual machine of 32 Zen 3 hyperthreads, without checkpoints, in turn. Each figure is a median with its range. A write costs that machine as much as a read: 103 GB/s reading, and 111 updating.
+
+## The design
+One mechanism serves both. A sweep may run on a **window** of an array, a ring of a few planes that stays in cache, and store only the **shell** of each strip: what a halo, a seam or the next strip will look at.
+
+- **A temporary** that is read at a shift lives in its window. That is what "substituting an array through a stencil" was meant to gain, and it computes nothing twice.
+- **A dry trip** of a loop keeps `r` and `p` in windows. The next trip replays it two planes ahead of itself, from a copy of the frame and of the product's slots, and then stores. At depth 2 that is 32 bytes a cell, and at depth 3 it is 29.
+
+| Question | Options | Why |
+|---|---|---|
+| Where it lives | Unroll the loop in the compiler, as the prototype does by hand; or in the runtime | A frame can be copied, so no variable is renamed, and no checkpoint holds anything new. The compiler only names the arrays, and emits each stage's stores once more |
+| Halos and seams | Log the ghosts of each level, and send faces from the windows; or store the shells | With shells, halos, seams and early faces are unchanged, and each worker may choose its own depth. It costs a tenth of the stores on a tile of 64 x 32 x 256 |
+| Strips | Carry half-done rows to the next strip; or give each strip a shell | One rule for strips and tiles |
+| Old values | Copy them into the window; or give kernels two views of one array | The copy changes no kernel. It is 8% of the samples at depth 2, and the first thing to remove |
+| Who else needs the arrays | The compiler inserts steps; or the executor asks before each step | A step of a kind that it does not know makes the sweep catch up, so a later feature is safe by default |
+| The depth | A rule from sizes; or the clock | It wins at 32 processes and loses at 8 (below), which no size shows. No bit depends on it |
+
+## What each gains by itself
+**Windows for temporaries.** `q = laplacian(u); u -= 0.01 * laplacian(q)`; seconds for 100 steps, or for 15 on one process; three runs.
+
+| | Stored whole | In a window | Ratio |
+|---|---|---|---|
+| 256^3, 32 processes | 0.70 (0.67-0.72) | 0.51 (0.48-0.53) | **0.72** |
+| 4096^2, 32 processes | 0.41 (0.39-0.42) | 0.17 (0.15-0.18) | **0.41**; `u` alone nearly fits the L3 caches |
+| 256^3, one process | 0.51 (0.51-0.52) | 0.49 (0.47-0.52) | 0.96, which is noise |
+| 4096^2, one process | 0.41 (0.40-0.41) | 0.35 (0.35-0.35) | 0.86 |
+
+**Replays.** Milliseconds an iteration of `grid`, with the pass's set-up and the outputs; six runs of 200 iterations, and three of 60 and 30. All depths gave the same `history`, to the bit.
+
+| | MPI | Depth 1 | Depth 2 | Depth 2, dry when `m` is not due | Depth 3 | By the clock |
+|---|---|---|---|---|---|---|
+| 32 processes | 10.75 (10.6-10.9) | 9.5 (9.2-9.7) | **9.2** (8.7-9.55) | 9.3 (8.7-9.5) | 9.45 (9.25-9.7) | 9.4 (8.45-9.6) |
+| 8 | 11.8 (11.4-16.1) | 11.2 (11.0-14.1) | 14.4 (12.9-19.5) | | | |
+| 1 | 44.5 (43.6-45.0) | 51.7 (51.7-52.0) | 74.3 (73.0-74.7) | | | |
+
+So depth 2 takes **0.97** of depth 1. It was the faster in all six pairs, but its median lies at the edge of the other's range. `cgls` took 0.99. The bytes alone would give 0.8.
+
+**Why so little.** The machine is only just short of memory. A model of the stages in plain C++ ([its code](patches/sweep-model.cpp)) takes 7 ns a cell on each hyperthread from cache, and 14 from memory. A replay adds over half of the 7 to every second trip, and the copy more.
+The model gained 0.93 at depth 2 and 0.96 at depth 3, and the prototype's sweep 0.96 and 0.92. A machine with fewer bytes for each operation should gain more; none was tried.
+
+**Reading a product's vector in place, and looking for NaNs in the kernel** (`runtime/feeder.h`). The kernel had written `r` and `p` to a column, which the search and then the product read again. Now the product picks the few elements that it wants from the arrays,
+and the kernel adds each element to a total that is finite unless one is not. They were timed together; the model gives the first 0.89 and the second 0.92 on one process, from cache.
+
+| ms an iteration | MPI | Before | After | Ratio |
+|---|---|---|---|---|
+| `grid`, 32 processes | 10.75 | 9.55 (9.2-9.8) | 9.5 (9.2-9.7) | 1.00 |
+| `grid`, one | 44.5 | 58.7 (57.3-58.7) | 51.7 (51.7-52.0) | **0.88** |
+| `latency`, one | 0.58 (0.56-0.58) | 0.84 (0.84-0.88) | 0.73 (0.73-0.74) | **0.87** |
+
+**On one process both shapes still lose to MPI,** by 1.16 and 1.25.
+
+## What gained nothing, and wrong guesses
+- *The textbook's `q` is stored.* It has not been since [the first fusion](fusion.md). Its three passes move 72 bytes a cell, and no replay helps: leaving `p` or `r` unstored in one pass makes another read both. Alternating gives 68.
+  Evaluating `p` only under the nonzeros in the first pass would give about 62. Without saves it takes 14.7 ms, for MPI's 10.75.
+- Running all stages on pieces of 512 cells, to stay in the first-level cache: 1.00 to 1.04 in the model. Prefetching to the second level: 0.99 to 1.02.
+- *A dry trip should be the one that updates `m`, to even out the traffic.* It is built so, and the other phase is as fast.
+- Putting `m` off for three trips would spare 2.7 of depth 3's 29 bytes. Depth 3 already loses to depth 2 for its arithmetic, so this was not built.
+- Huge pages are in use already, and streaming stores cannot help arrays that are updated in place.
+
+## For the next owner
+1. Let a dry trip's kernels read old values from the array and write the window, which removes the copy. The model has it (its flag 2), but its only run fell on a disturbed host.
+2. The rival does in one loop what we do in five kernels. Fusing stages into one loop over a row is the remaining lever on one process, and would make a replay cheaper too.
+3. Windows need a rank of 2 or 3, and a sweep over the whole of its arrays. A temporary that is stored only on a grid's interior does not get one.
+4. A product is not replayed if it has scales or displaced nonzeros.
