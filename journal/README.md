@@ -77,6 +77,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Moving nonzeros once](moving-nonzeros-once.md) | Placing a matrix takes 2.1 times its file in memory, where it took 3.5 |
 | [Graph partitioners](graph-partitioners.md) | Neither METIS nor Scotch: the gain needs renumbered vectors, which layouts cannot express |
 | [Refining clusters](refining-clusters.md) | A fifth fewer slots, and equal work, take `rays` to 0.89 of its time |
+| [Lodging heavy lines](lodging-heavy-lines.md) | At 64,000 tiles the busiest sends 2.9 times the mean, and not 12 |
 
 ## Sharing arrays among processes
 | Entry | Outcome |

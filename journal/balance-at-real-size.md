@@ -1,5 +1,7 @@
 # Balance at the real size
 
+**Overturned in part:** displacing the station's nonzeros needs no dependent exchange; see [lodging](lodging-heavy-lines.md).
+
 **Problem.** At 2e10 cells and 544 tiles `nonzero_imbalance` was at its cap of 6, and the busiest process worked twice the mean. The target has 64,000 tiles.
 
 `bench/real_size/count_balance.cpp` (a734b852) gives the real layout code a sample of analytic rays, and then follows the rays through the boxes. So all figures below are counts at the full size, from one process.

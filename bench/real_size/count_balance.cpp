@@ -3,7 +3,8 @@
 // iteration. FILE gets what each machine computes and sends, for bench/whole_job to replay.
 //
 // It makes no matrix, so it takes any size on one process. The counts are exact, unless it follows
-// only one ray in STRIDE. They are those before any nonzero is displaced.
+// only one ray in STRIDE. The nonzeros of heavy columns lodge with their rays, and no others are
+// displaced.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include <numeric>
 #include <string>
 
+#include "data/sparse/placing/heavy_lines.h"
 #include "data/sparse/placing/sample.h"
 #include "data/sparse/placing/weighted_layout.h"
 #include "traffic.h"
@@ -121,9 +123,11 @@ int main(int argc, char** argv) {
   const auto memory = transport::SharedMemory::create(1);
   transport::Endpoint endpoint(memory, transport::Placement::even(1), Rank(0));
   collectives::Team team(endpoint, tiles);
-  const dense::Layout layout = sparse::weighted_layout(team, grid, all, [&](std::int64_t wanted) {
+  const sparse::Sampler sampler = [&](std::int64_t wanted) {
     return sample_of(rays, grid.box(), std::max<std::int64_t>(1, all / wanted));
-  });
+  };
+  const dense::Layout layout = sparse::weighted_layout(team, grid, all, sampler);
+  const std::vector<std::int64_t> heavy = sparse::heavy_lines(team, all, sampler);
 
   // In an iteration a tile sends each face once, and two sums for each ray that meets it. It gets
   // one value back for each. The rays are shared evenly among their owners.
@@ -136,10 +140,21 @@ int main(int argc, char** argv) {
   std::vector<double> of_machine(dense::divide_up(tiles, a_machine));  // To other machines.
   double halo_bytes = 0, ray_bytes = 0;
   Traffic traffic(layout, tiles, a_machine);
-  for (std::int64_t i = 0; i < count; i += stride) {
+  std::map<std::int64_t, std::set<int>> hosts;  // The tiles on which each heavy column lodges.
+  for (std::int64_t i = 0; i < count; ++i) {
     const int owner = int(i * tiles / count);
+    std::int64_t step = 0;
+    // Heavy columns lie around a station, where its rays begin.
+    for (std::int64_t column = 0;
+         step <= rays[i].last &&
+         std::ranges::binary_search(heavy, column = grid.box().offset_of(rays[i].cell(step)));
+         ++step) {
+      hosts[column].insert(owner);
+      ++nonzeros[owner];
+    }
+    if (i % stride != 0) continue;
     std::vector<int> machines;
-    for (std::int64_t step = 0; step <= rays[i].last;) {
+    while (step <= rays[i].last) {
       const TileId tile = owners.of(rays[i].cell(step));
       const std::int64_t end = rays[i].leaves(boxes[tile]);
       nonzeros[tile] += double(stride * (end - step));
@@ -157,6 +172,23 @@ int main(int argc, char** argv) {
       of_machine[machine] += kSumBytes * double(stride);
       of_machine[owner / a_machine] += kValueBytes * double(stride);
     }
+  }
+  // A column's tile sends two values to each host, and gets a sum back.
+  for (const auto& [column, of_column] : hosts) {
+    const TileId tile = owners.of(grid.box().position_at(column));
+    std::vector<int> machines;
+    for (const int host : of_column) {
+      bytes[tile] += kSumBytes;
+      bytes[host] += kValueBytes;
+      ray_bytes += kSumBytes + kValueBytes;
+      const int machine = host / a_machine;
+      if (machine == tile / a_machine || (!machines.empty() && machines.back() == machine))
+        continue;
+      machines.push_back(machine);
+      of_machine[tile / a_machine] += kSumBytes;
+      of_machine[machine] += kValueBytes;
+    }
+    traffic.add_column(tile / a_machine, machines, kValueBytes, kSumBytes);
   }
   for (TileId tile; tile < tiles; ++tile) {
     work[tile] =
@@ -180,6 +212,7 @@ int main(int argc, char** argv) {
   const std::pair<const char*, double> figures[] = {
       {"nonzeros", all},
       {"chosen_cuts", layout.recipe().chosen.size()},
+      {"heavy_columns", heavy.size()},
       {"work_imbalance", most_over_mean(work)},
       {"work_imbalance_with_cheap_cells", most_over_mean(cheap_work)},
       {"nonzero_imbalance", most_over_mean(nonzeros)},

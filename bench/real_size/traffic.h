@@ -32,24 +32,13 @@ class Traffic {
   }
 
   /// Each of the `machines` that the ray crosses sends sums to its `home`, and gets a value back.
-  /// As in scatter::Route, with many machines the sums of a group first meet on one of that group.
   void add_ray(int home, const std::vector<int>& machines, double sum_bytes, double value_bytes) {
-    constexpr int kManyMachines = 48;
-    const int half_the_bits = (int(std::bit_width(unsigned(machines_ - 1))) + 1) / 2;
-    const int group = machines_ < kManyMachines ? machines_ : 1 << half_the_bits;
-    const auto add_hop = [&](int hop, int from, int to) {
-      if (from == to) return;
-      bytes_[{"sums", hop, from, to}] += sum_bytes;
-      bytes_[{"values", 1 - hop, to, from}] += value_bytes;
-    };
-    std::set<int> meeting_points;
-    for (const int machine : machines) {
-      const int first = machine / group * group, size = std::min(group, machines_ - first);
-      const int meets_on = home / group == machine / group ? home : first + home % size;
-      add_hop(0, machine, meets_on);
-      meeting_points.insert(meets_on);
-    }
-    for (const int machine : meeting_points) add_hop(1, machine, home);
+    add_line(home, machines, {"sums", sum_bytes}, {"values", value_bytes});
+  }
+  /// One that lodges on the `machines`. Its sums travel with the rays' values, and the reverse.
+  void add_column(int home, const std::vector<int>& machines, double sum_bytes,
+                  double value_bytes) {
+    add_line(home, machines, {"values", sum_bytes}, {"sums", value_bytes});
   }
 
   void write(const std::string& path) {
@@ -64,6 +53,31 @@ class Traffic {
   }
 
  private:
+  struct Load {
+    std::string_view phase;
+    double bytes;
+  };
+
+  /// As in scatter::Route, with many machines the sums of a group first meet on one of that group.
+  void add_line(int home, const std::vector<int>& machines, Load inward, Load outward) {
+    constexpr int kManyMachines = 48;
+    const int half_the_bits = (int(std::bit_width(unsigned(machines_ - 1))) + 1) / 2;
+    const int group = machines_ < kManyMachines ? machines_ : 1 << half_the_bits;
+    const auto add_hop = [&](int hop, int from, int to) {
+      if (from == to) return;
+      bytes_[{inward.phase, hop, from, to}] += inward.bytes;
+      bytes_[{outward.phase, 1 - hop, to, from}] += outward.bytes;
+    };
+    std::set<int> meeting_points;
+    for (const int machine : machines) {
+      const int first = machine / group * group, size = std::min(group, machines_ - first);
+      const int meets_on = home / group == machine / group ? home : first + home % size;
+      add_hop(0, machine, meets_on);
+      meeting_points.insert(meets_on);
+    }
+    for (const int machine : meeting_points) add_hop(1, machine, home);
+  }
+
   void add_halo(TileId from, TileId to, const std::vector<dense::TileBox>& faces) {
     const auto add = [&](int instalment, const dense::Box& box) {
       bytes_[{"halo", instalment, from / a_machine_, to / a_machine_}] +=

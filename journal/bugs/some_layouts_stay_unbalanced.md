@@ -4,10 +4,9 @@ The answers are right.
 
 | Shows | Cause | Test, expected to fail |
 |---|---|---|
-| At 64,000 tiles, the one under the busiest station [sends 12 times the mean](../../docs/scaling.md#how-a-grid-is-shared-out) | Every ray of a station meets one cell | `test_the_tile_under_the_busiest_station_sends_about_its_share` in `tests/at_scale/test_open_crowding.py`: 2.5 times at 8,192 tiles |
 | A wide crowd of columns, each shared by few tiles, loads one process if the matrix cannot choose the cuts | [Deputies](../crowded-owners.md) spare it nothing, since it must get each of its own columns at least once | `test_a_square_matrix_whose_crowded_columns_few_tiles_share` in `tests/at_scale/test_crowded_columns.py`: 16 times at 32 processes |
 
-**Tried in vain.** We guessed that smaller tiles under the station would each meet fewer rays. So we lowered the nonzeros that a tile aims at (`kShareOfMost`), with no limit on the tiles that this takes. These are the busiest tile's figures over the mean, from `count_balance 600 130000 8192 32 16`:
+**The tile under the busiest station** sent 12 times the mean at 64,000 tiles, since every ray of a station meets one cell. [Lodging](../lodging-heavy-lines.md) mended that. Before it, we had guessed that smaller tiles under the station would each meet fewer rays. So we lowered the nonzeros that a tile aims at (`kShareOfMost`), with no limit on the tiles that this takes. These are the busiest tile's figures over the mean, from `count_balance 600 130000 8192 32 16`:
 
 | Aim | Nonzeros | Bytes | A machine's bytes | Work, with cheap cells |
 |---|---|---|---|---|

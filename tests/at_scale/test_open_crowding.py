@@ -69,8 +69,6 @@ def test_what_a_process_adds_to_its_own_elements_does_not_travel(tessel, step):
     assert events_in(tessel.directory / "events", "finished")[-1]["sent_bytes"] < 8 * 400_000
 
 
-@pytest.mark.xfail(strict=True, raises=Crowded, reason="journal/bugs/some_layouts_stay_unbalanced.md")
 def test_the_tile_under_the_busiest_station_sends_about_its_share():
-    """At 2.5 times the mean here, and more on more tiles."""
     lines = subprocess.check_output([TESSEL.parents[1] / "tests" / "count_balance", "600", "130000", "8192", "32", "16"], text=True)
     demand_less(float(dict(line.split() for line in lines.splitlines())["byte_imbalance"]), 2)

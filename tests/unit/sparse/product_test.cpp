@@ -327,6 +327,35 @@ TEST(NonzeroPlacement, CutsARowOrColumnThatHasHalfOfAllNonzeros) {
       });
 }
 
+/// A band, and one line that crosses all the others.
+Matrix with_a_hub(bool is_row) {
+  constexpr std::int64_t kSide = 40000;
+  return random_matrix("hub", {dense::Region::of({kSide, kSide})}, 4 * kSide, [&](auto&, int i) {
+    if (i % 4 > 0) return Key{i / 4, (i / 4 + i % 4 * 7) % kSide};
+    return is_row ? Key{5, i / 4} : Key{i / 4, 5};
+  });
+}
+
+TEST(Product, LodgesAHeavyLineWithTheOwnersOfItsOtherPositions) {
+  for (const bool is_row : {true, false}) {
+    const Matrix matrix = with_a_hub(is_row);
+    const Policy policy = is_row ? Policy::with_rows : Policy::with_columns;
+    const std::uint64_t expected =
+        hash_of_products<double>({.workers = 1, .tiles = 13}, matrix, policy);
+    for (const int machines : {1, 3})
+      EXPECT_EQ(hash_of_products<double>({.workers = 13, .machines = machines}, matrix, policy),
+                expected);
+    testing::run_workers({.workers = 3, .tiles = 13}, [&](Team& team) {
+      dense::Registry registry(team.tiles());
+      registry.offer(dense::Layout::balanced(matrix.shape.row_region(), team.tiles()), 0);
+      const Operator prepared(team, matrix.distribute(team), registry, policy);
+      EXPECT_TRUE(prepared.all_lodge());
+      EXPECT_LT(prepared.imbalance(), 1.01);
+      EXPECT_LT(prepared.counts().remote_slots, 400);
+    });
+  }
+}
+
 TEST(NonzeroPlacement, SendsLessThanAByteForEachTileToEachWorker) {
   // Nearly all the nonzeros are in one row, so the layout is fitted to them and most become
   // displaced.

@@ -46,6 +46,13 @@ std::array<Node, 2> children_of(const Node& node, const Cut& cut) {
   return children;
 }
 
+bool is_ballast(const Point& point) { return point.back() < 0; }
+
+void drop_ballast(const Bisection& bisection, Node& node) {
+  if (node.leaves <= bisection.most_without_ballast)
+    node.points = std::ranges::partition(node.points, is_ballast);
+}
+
 std::int64_t slice_width(const Box& box, int dimension) {
   return std::max<std::int64_t>(1, divide_up(box.extent(dimension), kSlices));
 }
@@ -102,7 +109,8 @@ class Fitter {
   Fitter(const Bisection& bisection, const Node& branch) : bisection_(bisection) {
     if (std::isinf(bisection.tolerance)) return;
     std::vector<std::int64_t> offsets;
-    for (const Point& point : branch.points) offsets.push_back(branch.box.offset_of(point));
+    for (const Point& point : branch.points)
+      if (!is_ballast(point)) offsets.push_back(branch.box.offset_of(point));
     radix_sort(offsets, std::identity());
     for (auto begin = offsets.begin(), end = begin; begin != offsets.end(); begin = end) {
       end = std::find_if(begin, offsets.end(), [&](std::int64_t at) { return at != *begin; });
@@ -122,7 +130,9 @@ class Fitter {
         if (const double most = most_work(node, choices[i]); most < 0.98 * least)
           std::tie(best, least) = std::pair(choices[i], most);
     }
-    const std::array children = children_of(node, best);
+    std::array children = children_of(node, best);
+    for (Node& child : children)
+      if (node.leaves > bisection_.most_without_ballast) drop_ballast(bisection_, child);
     const std::array goes_on{needs_fitting(children[0]), needs_fitting(children[1])};
     cuts.push_back({best.position, best.left_tiles, std::int16_t(best.dimension), goes_on});
     for (const int side : {0, 1})
@@ -204,6 +214,7 @@ std::vector<FittedCut> cut_branches(Team& team, const Bisection& bisection,
     if (fitter_of(branch) != team.rank()) continue;
     branch.points =
         std::ranges::partition(points, [&](const Point& at) { return !branch.box.contains(at); });
+    drop_ballast(bisection, branch);
     Fitter(bisection, branch).cut(branch, cuts);
   }
   return cuts;

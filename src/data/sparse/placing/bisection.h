@@ -59,8 +59,17 @@ struct Bisection {
   int most_uncut = 1;
   dense::CutRule rule;
   double most_work = INFINITY;
+  int most_without_ballast = 0;
   std::int64_t points = 0;  // On all workers, roughly. More points are shared among more of them.
 };
+
+/// **Ballast** is a point that counts only in nodes of over `most_without_ballast` leaves. So a
+/// group of so many leaves has less work if it has ballast, and shares that evenly. A coordinate
+/// beyond the box's rank marks it, so a box of the greatest rank can have none.
+inline dense::Point as_ballast(dense::Point point) {
+  point.back() = -1;
+  return point;
+}
 
 /// Takes this worker's part of the sample. The cuts do not depend on who has which. Collective.
 std::vector<dense::Layout::ChosenCut> bisect(collectives::Team& team, const Bisection& bisection,

@@ -8,6 +8,7 @@
 
 #include "comm/collectives/setup.h"
 #include "data/sparse/locator.h"
+#include "data/sparse/placing/heavy_lines.h"
 
 namespace tessel::sparse {
 namespace {
@@ -45,10 +46,9 @@ struct Diversion {
   std::int64_t first, count;
 };
 
-/// Sends each entry home, and returns what all workers have for this one's tiles, by holder.
-std::vector<Holding> send_all_home(Team& team, const Sorted& matrix, Side side,
-                                   const dense::Layout& layout, Bins& bins) {
-  ByTile<std::int64_t> counts;
+Bins all_at_home(const Sorted& matrix, Side side, const dense::Layout& layout,
+                 ByTile<std::int64_t>& counts) {
+  Bins bins(matrix.held());
   std::uint32_t* next = bins.data();
   for (Locator locator(layout); const EntryList& list : matrix.tiles) {
     if (side == Side::columns && layout.tiles() > 1) {
@@ -65,10 +65,43 @@ std::vector<Holding> send_all_home(Team& team, const Sorted& matrix, Side side,
       }
     }
   }
+  return bins;
+}
+
+/// Moves the entries of the `heavy` lines to the owners of their other positions.
+void lodge(const Sorted& matrix, Side side, const std::vector<std::int64_t>& heavy,
+           const dense::Layout& of_other_side, Bins& bins, ByTile<std::int64_t>& counts) {
+  std::uint32_t* bin = bins.data();
+  for (Locator hosts(of_other_side); const EntryList& list : matrix.tiles)
+    list.for_each([&](Key key, const std::byte*) {
+      const TileId home(*bin++ / kBinsPerTile);
+      if (side == Side::columns) std::swap(key.row, key.column);
+      if (!std::ranges::binary_search(heavy, key.row)) return;
+      const TileId host = hosts.owner(key.column);
+      if (host == home) return;
+      bin[-1] = bin_of(host, kDisplaced);
+      --counts[home];
+      ++counts[host];
+    });
+}
+
+/// What all workers have for this one's tiles, by holder.
+std::vector<Holding> holdings_of(Team& team, ByTile<std::int64_t>& counts) {
   std::vector<Holding> holdings;
   for (const auto& [tile, count] : counts.all())
     holdings.push_back({TileId(tile), team.rank(), count});
   return deliver_each(team, holdings, [&](const Holding& h) { return team.owner_of(h.tile); });
+}
+
+std::vector<Load> loads_of(Team& team, const dense::Layout& layout,
+                           const std::vector<Holding>& holdings) {
+  const double cost = element_cost(layout.region().size(), team.tiles());
+  std::vector<Load> loads;
+  for (TileId tile = team.own_tiles().begin; tile < team.own_tiles().end; ++tile)
+    loads.push_back({.sweeps = cost * double(layout.box(tile).size())});
+  for (const Holding& holding : holdings)
+    loads[holding.tile - team.own_tiles().begin].count += holding.count;
+  return loads;
 }
 
 /// The first of `level`, `next(level)`, ... at which the `room` of all tiles adds up to `needed`.
@@ -89,6 +122,14 @@ Level least_level(Team& team, std::span<const Load> loads, std::int64_t needed, 
   }
 }
 
+/// Where nonzeros are a fair part of the work, they are kept even by themselves, for the sake of
+/// programs that only multiply.
+double greatest_quota(std::int64_t total, std::int64_t elements, int tiles) {
+  return 4.0 * total >= element_cost(elements, tiles) * double(elements)
+             ? kEvenness * total / tiles
+             : most_nonzeros(double(total), double(elements), tiles) + kExchangeCost;
+}
+
 /// Returns false if no tile is overloaded.
 bool set_quotas(Team& team, std::span<Load> loads, std::int64_t total, std::int64_t elements) {
   const int tiles = team.tiles();
@@ -102,9 +143,8 @@ bool set_quotas(Team& team, std::span<Load> loads, std::int64_t total, std::int6
   });
   if (!collectives::max_of_all(team, is_overloaded)) return false;
 
-  // Raises the level of work until there is room for all. Where nonzeros are a fair part of the
-  // work, they are also kept even by themselves, for the sake of programs that only multiply.
-  const double cap = 4.0 * total >= all_sweeps ? kEvenness * total / tiles : most;
+  // Raises the level of work until there is room for all.
+  const double cap = greatest_quota(total, elements, tiles);
   const auto quota = [&](const Load& load, double level) {
     return std::int64_t(std::ceil(std::clamp(level - load.sweeps, 0.0, cap)));
   };
@@ -208,18 +248,31 @@ void send_away(const std::vector<Diversion>& diversions, Bins& bins) {
 
 }  // namespace
 
-Bins send_home(Team& team, const Sorted& matrix, Side side, const dense::Layout& layout) {
-  Bins bins(matrix.held());
-  const std::vector<Holding> holdings = send_all_home(team, matrix, side, layout, bins);
-  const double cost = element_cost(layout.region().size(), team.tiles());
-  std::vector<Load> loads;
-  for (TileId tile = team.own_tiles().begin; tile < team.own_tiles().end; ++tile)
-    loads.push_back({.sweeps = cost * double(layout.box(tile).size())});
-  for (const Holding& holding : holdings)
-    loads[holding.tile - team.own_tiles().begin].count += holding.count;
-  if (set_quotas(team, loads, matrix.count, layout.region().size()))
+Homes send_home(Team& team, const Sorted& matrix, Side side, const dense::Layout& layout,
+                const dense::Layout& of_other_side) {
+  const std::int64_t elements = layout.region().size();
+  const std::vector<std::int64_t> heavy =
+      of_other_side.is_replicated() ? std::vector<std::int64_t>()
+                                    : heavy_lines(team, matrix.count, sampler_of(matrix, side));
+  if (!heavy.empty()) {
+    ByTile<std::int64_t> counts;
+    Bins bins = all_at_home(matrix, side, layout, counts);
+    lodge(matrix, side, heavy, of_other_side, bins, counts);
+    std::vector<Load> loads = loads_of(team, layout, holdings_of(team, counts));
+    const double most = greatest_quota(matrix.count, elements, team.tiles());
+    const bool is_uneven =
+        std::ranges::any_of(loads, [&](const Load& load) { return load.count > most; });
+    if (!collectives::max_of_all(team, is_uneven) &&
+        !set_quotas(team, loads, matrix.count, elements))
+      return {std::move(bins), true};
+  }
+  ByTile<std::int64_t> counts;
+  Bins bins = all_at_home(matrix, side, layout, counts);
+  const std::vector<Holding> holdings = holdings_of(team, counts);
+  std::vector<Load> loads = loads_of(team, layout, holdings);
+  if (set_quotas(team, loads, matrix.count, elements))
     send_away(divert_excess(team, loads, holdings), bins);
-  return bins;
+  return {std::move(bins)};
 }
 
 }  // namespace tessel::sparse

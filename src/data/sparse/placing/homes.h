@@ -15,10 +15,17 @@ enum Bin : std::uint32_t { kHome, kDisplaced, kBinsPerTile };
 
 inline std::uint32_t bin_of(std::uint32_t tile, Bin bin) { return tile * kBinsPerTile + bin; }
 
-/// A bin for each of this worker's entries: home, on the tile that owns its position on `side`.
-/// But if that would overload some tile, its excess goes to tiles with room. So a heavy
-/// row or column is cut, and never gathered in one place. Collective.
-Bins send_home(collectives::Team& team, const Sorted& matrix, Side side,
-               const dense::Layout& layout);
+struct Homes {
+  Bins bins;  // For each of this worker's entries.
+  /// Whether each displaced nonzero lodges (heavy_lines.h), so that a product has no more exchanges
+  /// in a row than it would have without them.
+  bool all_lodge = false;
+};
+
+/// Sends each entry home, to the tile that owns its position on `side`, but for those of heavy
+/// lines. If some tile would still be overloaded, its excess goes to any tiles with room instead.
+/// So a heavy row or column is cut, and never gathered in one place. Collective.
+Homes send_home(collectives::Team& team, const Sorted& matrix, Side side,
+                const dense::Layout& layout, const dense::Layout& of_other_side);
 
 }  // namespace tessel::sparse

@@ -299,17 +299,16 @@ NonzeroPlacement place(Team& team, const Sorted& matrix, dense::Registry& regist
   layouts = layouts_for(team, matrix, choice, layouts);
   for (SharedLayout& layout : layouts) layout = registry.offer(*layout, matrix.count);
 
-  NonzeroPlacement placement{choice.policy,
-                             layouts[index(Side::rows)],
-                             layouts[index(Side::columns)],
-                             {},
-                             std::move(choice.estimates)};
-  if (const std::optional<Side> home = home_of(choice.policy)) {
-    placement.bins = send_home(team, matrix, *home, *layouts[index(*home)]);
-  } else {
-    placement.bins = std::move(choice.clusters);
-  }
-  return placement;
+  const std::optional<Side> home = home_of(choice.policy);
+  Homes homes = home ? send_home(team, matrix, *home, *layouts[index(*home)],
+                                 *layouts[index(other_than(*home))])
+                     : Homes{std::move(choice.clusters)};
+  return {choice.policy,
+          layouts[index(Side::rows)],
+          layouts[index(Side::columns)],
+          std::move(homes.bins),
+          homes.all_lodge,
+          std::move(choice.estimates)};
 }
 
 }  // namespace tessel::sparse

@@ -34,6 +34,7 @@ struct NonzeroPlacement {
   Policy policy = Policy::with_rows;
   dense::SharedLayout rows, columns;
   Bins bins;                        // For each of this worker's entries.
+  bool all_lodge = false;           // As in Homes.
   std::vector<Estimate> estimates;  // Of the policies that were tried, if there was a choice.
 };
 

@@ -7,6 +7,7 @@
 #include "data/sparse/locator.h"
 #include "data/sparse/placing/bisection.h"
 #include "data/sparse/placing/crowds.h"
+#include "data/sparse/placing/heavy_lines.h"
 #include "data/sparse/placing/sample.h"
 
 namespace tessel::sparse {
@@ -87,16 +88,21 @@ std::vector<std::int64_t> points_by_tile(collectives::Team& team, const Layout& 
 /// Beyond Layout::kGroups tiles the tree is fitted only where the work is uneven, so the cuts that
 /// everyone must be told do not grow with a job that has no need of them.
 Layout fitted(collectives::Team& team, const dense::Region& region, dense::CutRule rule,
-              Weights weights, const std::vector<std::int64_t>& sample) {
-  constexpr double kUneven = 1.06, kNegligibleWork = 3000;
+              Weights weights, const std::vector<std::int64_t>& sample,
+              const std::vector<std::int64_t>& ballast = {}) {
+  constexpr double kUneven = 1.02, kNegligibleWork = 3000;
   const int tiles = team.tiles();
-  const std::int64_t count = collectives::sum_of_all(team, std::ssize(sample));
+  const std::int64_t count =
+      collectives::sum_of_all(team, std::ssize(sample) + std::ssize(ballast));
   const double mean =
       (weights.per_point * double(count) + weights.per_element * double(region.size())) / tiles;
   const double noise = weights.per_point * std::sqrt(double(count) / tiles) / mean;
   std::vector<dense::Point> points;
-  for (const Box whole = region.box(); std::int64_t position : sample)
-    points.push_back(whole.position_at(position));
+  const Box whole = region.box();
+  for (const std::int64_t position : sample) points.push_back(whole.position_at(position));
+  if (whole.rank < dense::kMaxRank)
+    for (const std::int64_t position : ballast)
+      points.push_back(as_ballast(whole.position_at(position)));
   const Bisection bisection{
       .box = region.box(),
       .leaves = tiles,
@@ -106,6 +112,7 @@ Layout fitted(collectives::Team& team, const dense::Region& region, dense::CutRu
       .most_uncut = int(std::bit_ceil(unsigned(dense::divide_up(tiles, Layout::kGroups)))),
       .rule = rule,
       .most_work = (kUneven + 3 * noise) * mean + kNegligibleWork,
+      .most_without_ballast = kTilesOfAMachine,
       .points = count};
   return {region, tiles, {region, rule, bisect(team, bisection, std::move(points))}};
 }
@@ -164,14 +171,18 @@ TileWork work_under(collectives::Team& team, const Sorted& matrix, Side side,
           std::ranges::max(most)};
 }
 
+Sampler sampler_of(const Sorted& matrix, Side side) {
+  return [&matrix, side](std::int64_t wanted) {
+    return sample_entries<std::int64_t>(
+        matrix, wanted, [&](const EntryList& list, const EntryList::Run& run, std::size_t i) {
+          return side == Side::rows ? run.row : list.columns()[i];
+        });
+  };
+}
+
 Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side) {
-  return weighted_layout(
-      team, region_of(matrix.shape, side), matrix.count, [&](std::int64_t wanted) {
-        return sample_entries<std::int64_t>(
-            matrix, wanted, [&](const EntryList& list, const EntryList::Run& run, std::size_t i) {
-              return side == Side::rows ? run.row : list.columns()[i];
-            });
-      });
+  return weighted_layout(team, region_of(matrix.shape, side), matrix.count,
+                         sampler_of(matrix, side));
 }
 
 Layout weighted_layout(collectives::Team& team, const dense::Region& region, std::int64_t nonzeros,
@@ -194,9 +205,13 @@ Layout weighted_layout(collectives::Team& team, const dense::Region& region, std
   const Weights weights{double(nonzeros) / count, per_element};
   // A weighted layout would be fitted to the sample's noise too.
   const double noise = 2 * share * std::sqrt(tiles / count);
-  const bool is_even = most_work(team, even, points_by_tile(team, even, sample),
+  // The nonzeros of heavy lines will be shared out, wherever the cuts fall.
+  const std::vector<std::int64_t> heavy = heavy_lines(team, nonzeros, sampler);
+  std::vector<std::int64_t> staying = sample;
+  std::erase_if(staying, [&](std::int64_t at) { return std::ranges::binary_search(heavy, at); });
+  const bool is_even = most_work(team, even, points_by_tile(team, even, staying),
                                  {&weights, 1})[0] <= (1.03 + noise) * work / tiles;
-  const Layout plain = is_even ? even : fitted(team, region, rule, weights, sample);
+  const Layout plain = is_even ? even : fitted(team, region, rule, weights, staying);
 
   constexpr double kWorthAnotherFit = 1.1, kMostExtraWork = 0.12;
   const std::array others = other_prices(weights, count, elements, tiles);
@@ -204,14 +219,16 @@ Layout weighted_layout(collectives::Team& team, const dense::Region& region, std
     return other.per_point > kWorthAnotherFit * weights.per_point;
   };
   if (std::ranges::none_of(others, is_dearer) ||
-      std::ranges::max(most_work(team, plain, points_by_tile(team, plain, sample), others)) <=
+      std::ranges::max(most_work(team, plain, points_by_tile(team, plain, staying), others)) <=
           kWorthAnotherFit * work / tiles)
     return plain;
-  const std::vector<std::int64_t> thickened = thicken(team, region.box(), sample, weights, others);
-  const double added = double(collectives::sum_of_all(team, std::ssize(thickened))) - count;
+  const Thickened thickened =
+      thicken(team, region.box(), sample, weights, others, heavy_line(double(nonzeros), tiles));
+  const double added = double(collectives::sum_of_all(team, std::ssize(thickened.points))) - count;
   // If not, displacing the nonzeros (homes.h) costs less than taking tiles from all other work.
   const bool is_affordable = added * weights.per_point <= kMostExtraWork * work;
-  return is_affordable ? fitted(team, region, rule, weights, thickened) : plain;
+  return is_affordable ? fitted(team, region, rule, weights, thickened.points, thickened.ballast)
+                       : plain;
 }
 
 }  // namespace tessel::sparse

@@ -45,7 +45,8 @@ dense::Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Sid
 
 /// Gives this worker's part of a sample of about so many nonzeros, as their row-major positions.
 using Sampler = std::function<std::vector<std::int64_t>(std::int64_t wanted)>;
-/// The same, for a matrix that is known only by its samples.
+Sampler sampler_of(const Sorted& matrix, Side side);
+/// The same layout, for a matrix that is known only by its samples.
 dense::Layout weighted_layout(collectives::Team& team, const dense::Region& region,
                               std::int64_t nonzeros, const Sampler& sampler);
 

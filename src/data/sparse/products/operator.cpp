@@ -67,6 +67,7 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
     : element_bytes_(size_of(matrix.element)) {
   NonzeroPlacement placement = place(team, matrix, registry, forced);
   policy_ = placement.policy;
+  all_lodge_ = placement.all_lodge;
   estimates_ = placement.estimates;
   std::vector<EntryList> bins =
       redistribute(team, std::move(matrix.tiles), std::move(placement.bins), kBinsPerTile);
@@ -83,6 +84,7 @@ Operator::Operator(Team& team, std::vector<Tile> tiles, dense::SharedLayout rows
                    dense::SharedLayout columns)
     : element_bytes_(tiles.front().element_bytes),
       policy_(tiles.front().policy),
+      all_lodge_(tiles.front().all_lodge),
       estimates_(tiles.front().estimates) {
   std::vector<Slots> slots;
   for (Tile& tile : tiles) {
@@ -93,7 +95,7 @@ Operator::Operator(Team& team, std::vector<Tile> tiles, dense::SharedLayout rows
 }
 
 void Operator::flatten(int tile, Flat& flat) const {
-  flat(element_bytes_, policy_, estimates_, shards_[tile], rows_.plan->leaves(tile),
+  flat(element_bytes_, policy_, all_lodge_, estimates_, shards_[tile], rows_.plan->leaves(tile),
        columns_.plan->leaves(tile));
 }
 
@@ -102,6 +104,7 @@ std::vector<Operator::Tile> Operator::take_tiles() && {
   for (int tile = 0; Shard & shard : shards_) {
     tiles.push_back({element_bytes_,
                      policy_,
+                     all_lodge_,
                      estimates_,
                      std::move(shard),
                      {rows_.plan->leaves(tile), columns_.plan->leaves(tile)}});
@@ -161,8 +164,8 @@ std::string Operator::describe() const {
   text += fmt::format("\nthe fullest of {} tiles has {:.2f} x the mean", rows_.layout->tiles(),
                       imbalance());
   if (counts_.in_cut_rows > 0)
-    text +=
-        fmt::format("; {} nonzeros of heavy rows or columns are shared out", counts_.in_cut_rows);
+    text += fmt::format("; {} nonzeros of heavy rows or columns are shared out{}",
+                        counts_.in_cut_rows, all_lodge_ ? ", with no further exchange" : "");
   text += fmt::format("\nvectors over the rows are {}; over the columns, {}",
                       describe_layout(*rows_.layout), describe_layout(*columns_.layout));
   text += fmt::format("\na product sends {} values between tiles", counts_.remote_slots);

@@ -22,10 +22,11 @@ class Operator {
   struct Tile {
     std::size_t element_bytes = 0;
     Policy policy = Policy::with_rows;
+    bool all_lodge = false;
     std::vector<Estimate> estimates;
     Shard shard;
     Slots slots;
-    TESSEL_FIELDS(element_bytes, policy, estimates, shard, slots.rows, slots.columns)
+    TESSEL_FIELDS(element_bytes, policy, all_lodge, estimates, shard, slots.rows, slots.columns)
   };
 
   /// Collective.
@@ -45,6 +46,8 @@ class Operator {
   std::vector<Tile> take_tiles() &&;
 
   std::optional<Side> home() const { return home_of(policy_); }
+  /// As in Homes.
+  bool all_lodge() const { return all_lodge_; }
   const SidePlan& side_plan(Side side) const { return side == Side::rows ? rows_ : columns_; }
   /// By this worker's tiles, from 0.
   const std::vector<Shard>& shards() const { return shards_; }
@@ -67,6 +70,7 @@ class Operator {
   std::uint64_t serial_ = new_serial();
   std::size_t element_bytes_;
   Policy policy_;
+  bool all_lodge_ = false;
   std::vector<Estimate> estimates_;
   std::vector<Shard> shards_;
   SidePlan rows_, columns_;

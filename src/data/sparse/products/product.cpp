@@ -50,6 +50,8 @@ Product::Product(std::shared_ptr<const Operator> matrix, bool transposed, Arithm
   for (const Shard& shard : matrix_->shards())
     tiles_.push_back(
         {.shard = shard, .prunings = std::vector<Pruning>(emits_home_ ? shard.home.blocks() : 0)});
+  for (int tile = 0; tile < std::ssize(tiles_); ++tile)
+    takes_totals_ |= reduce_ && (!emits_home_ || reduce_->terms(tile) > 0);
 }
 
 void Product::run(kernel::ProductKernel kernel, std::span<const Panel> panels, const char* vector,
@@ -100,7 +102,8 @@ void Product::feed(int tile, std::int64_t block, const char* column) {
 
 bool Product::feed_in_place(int tile, std::int64_t block, const kernel::VectorInPlace& vector) {
   Tile& own = tiles_[tile];
-  if (!arithmetic_.across_in_place || fetches() || !feeds_home_) return false;
+  if (!arithmetic_.across_in_place || !feeds_home_) return false;
+  if (fetches() && fetch_->wants(tile, block)) return false;
   if (own.shard.home.blocks() == 0) return true;
   const std::span<const Panel> panels = own.shard.home.of_block(block);
   if (block != own.next_block || std::ranges::binary_search(own.shard.interior, block) ||
@@ -122,7 +125,9 @@ void Product::multiply(const ForEachTile& for_each_tile, const Fusion& fusion) {
   if (whole_rows_done_ && !has_cut_rows()) return void(whole_rows_done_ = false);
   is_fetching_ = fetches();
   if (is_fetching_) fetch_->start();
-  if (matrix_->counts().displaced > 0 || (reduce_ && !feeds_home_)) {
+  if (is_fetching_ && matrix_->all_lodge()) {
+    if (emits_home_) multiply_lodgers_early(for_each_tile);
+  } else if (matrix_->counts().displaced > 0 || (reduce_ && !feeds_home_)) {
     if (fusion.back) {
       fusion.back->reduce_->begin();
       fusion.back->whole_rows_done_ = true;
@@ -157,6 +162,27 @@ void Product::multiply(const ForEachTile& for_each_tile, const Fusion& fusion) {
   });
 }
 
+/// Their elements of the vector are this worker's own, so their sums travel beside the fetch.
+void Product::multiply_lodgers_early(const ForEachTile& for_each_tile) {
+  reduce_->begin();
+  for_each_tile(int(tiles_.size()), [&](int tile) {
+    clear_slots(tile);
+    tiles_[tile].slots = fetch_->take_own(tile);
+    multiply_displaced(tile, false);
+  });
+}
+
+void Product::finish_fetch(const ForEachTile& for_each_tile) {
+  if (!std::exchange(is_fetching_, false)) return;
+  if (!reduce_) work_ahead();
+  fetch_->finish();
+  for_each_tile(int(tiles_.size()), [&](int tile) {
+    tiles_[tile].slots = fetch_->take(tile);
+    // These are lodgers. Their sums are this worker's own, so the others have left without them.
+    if (feeds_home_) multiply_displaced(tile, false);
+  });
+}
+
 void Product::multiply_displaced(int tile, bool with_whole_rows) {
   const Shard& shard = tiles_[tile].shard;
   const kernel::ProductKernel kernel = from_ == Side::rows ? arithmetic_.across : arithmetic_.along;
@@ -185,11 +211,7 @@ void Product::multiply_fused(int tile, const Fusion& fusion) {
 
 void Product::begin_emit(const ForEachTile& for_each_tile) {
   ++emissions_;
-  if (std::exchange(is_fetching_, false)) {
-    work_ahead();
-    fetch_->finish();
-    for_each_tile(int(tiles_.size()), [&](int tile) { tiles_[tile].slots = fetch_->take(tile); });
-  }
+  finish_fetch(for_each_tile);
   if (reduce_) reduce_->finish();
   for (int tile = 0; tile < std::ssize(tiles_); ++tile)
     if (keeps(tile)) kept(tile, 0);  // Gets the memory before threads can race for it.
@@ -231,7 +253,7 @@ void Product::compute(const char* slots, int tile, std::int64_t block, char* col
   thread_local Buffer scratch;
   if (arithmetic_.finalize) scratch.reserve(count * arithmetic_.states.element_bytes);
   char* const states = arithmetic_.finalize ? scratch.data() : column;
-  if (reduce_)
+  if (takes_totals_)
     reduce_->totals(tile, block, count, states);
   else
     arithmetic_.states.identity(states, count);
@@ -256,7 +278,7 @@ void Product::emit(int tile, std::int64_t block, char* column, const bool* wante
 }
 
 std::optional<std::span<const char>> Product::slots_to_keep(int tile) const {
-  if (!emits_home_ || reduce_ || has_scales_) return std::nullopt;
+  if (!emits_home_ || takes_totals_ || has_scales_) return std::nullopt;
   return std::span(tiles_[tile].slots, fed_side().slots(tile) * arithmetic_.vector_bytes);
 }
 

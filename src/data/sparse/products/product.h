@@ -124,6 +124,8 @@ class Product {
   }
   void clear_slots(int tile);
   void feed_home(int tile, std::int64_t block, const char* column);
+  void multiply_lodgers_early(const ForEachTile& for_each_tile);
+  void finish_fetch(const ForEachTile& for_each_tile);
   void multiply_displaced(int tile, bool with_whole_rows);
   void multiply_fused(int tile, const Fusion& fusion);
   void work_ahead();
@@ -144,6 +146,7 @@ class Product {
   std::optional<scatter::Reduce> reduce_;  // Unless all are at home with the result.
   SideOperand scales_;
   std::vector<SideOperand> fused_operands_;
+  bool takes_totals_ = false;  // Whether the reduce adds to any of this worker's results.
   bool has_scales_ = false;
   bool is_fetching_ = false;
   int emissions_ = 0;             // Of this result.

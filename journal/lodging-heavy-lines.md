@@ -1,0 +1,48 @@
+# Lodging heavy lines
+
+**Problem.** At 64,000 tiles, the busiest station's 325,000 rays all meet one cell. Its tile sent 12 times the mean, and its machine 2.1 times.
+In [the model](the-whole-command.md) an iteration took 5.80 ms, and 4.72 without the rays' bytes. Evening out the work, or leaving out the halo, gained nothing: three machines under the busiest stations held up all the rest.
+
+**Outcome.** The busiest tile sends 2.9 times the mean (target 4), the busiest machine 1.45 (target 1.4, **missed**), and the fullest tile has 1.10 times the mean work (target 1.06, **missed**). The modelled iteration takes 5.16 ms.
+All are counts from `count_balance 2714 2600000 64000 32 16`. Nothing was timed, since no job that we can run is crowded enough.
+
+## Lodging
+[We had rejected displacing those nonzeros](balance-at-real-size.md), since it costs every product one more exchange in a row. That is so only if the host is arbitrary. If it owns the nonzero's *other* position, one end is its own:
+
+| | At home | Lodged |
+|---|---|---|
+| `A x` | Multiply, then send the rows' sums | Fetch `x`, then add to the host's own rows |
+| `A' y` | Fetch `y`, then multiply | Multiply by the host's own `y`, then send the column's sum |
+
+So the two exchanges of each product run side by side. A line lodges if it has half of a tile's mean nonzeros, and at least 10,000: 21 columns in the typical job. The same rule takes the hubs of a graph.
+If a tile would still be fuller than displacement allows, nothing lodges, and the excess goes to any tiles with room, as before. That is needed when the other side lies on few owners.
+
+Two things had to follow. The layout leaves heavy lines out, or it gives them tiles that then stand empty; an end-to-end test showed that. And the fast paths that displacement turned off for the whole job are now decided by each worker.
+
+## Ballast
+Lodging cures the tile and not the machine, through which all the rays still pass. That machine's mean work was a quarter of the others', but its tiles were cut by the same inflated weights, so one of them, in a corner without rays, was full.
+**Ballast** is weight that counts only while a node has over 32 tiles. The machine gets less, and shares it evenly. Around a station it also draws the cuts through the crowd, which divides the rays by direction.
+
+| Over the mean | Tile's bytes | Machine's bytes | Tile's work | Modelled ms |
+|---|--:|--:|--:|--:|
+| Before | 12.4 | 2.15 | 1.119 | 5.80 |
+| Lodging alone | 6.1 | 2.16 | 1.119 | 5.80 |
+| And nearly heavy lines weigh 40 times more, at every level | 2.8 | 1.81 | 1.229 | 5.61 |
+| 130 times | 3.0 | 1.56 | 1.272 | 5.75 |
+| 10 times, and 120 as ballast | 2.7 | 1.58 | 1.125 | 5.46 |
+| No weight for lines, but 0.7 of what crowds add, as ballast | 4.2 | 2.41 | 1.126 | 5.23 |
+| 10, 120, and half of what crowds add | 2.9 | 1.45 | 1.135 | 5.22 |
+| The same without the 10 (and 130) | 4.9 | 1.45 | 1.124 | |
+| 10, 300, and 0.3 | 3.1 | 1.81 | 1.131 | 5.25 |
+| **10, 120 and a half, and the rule cuts a node only if it is within 2%, not 6%** | **2.9** | **1.45** | **1.103** | **5.16** |
+| The same with three times the sample | 2.9 | 1.41 | 1.104 | 5.17 |
+
+The constants were chosen on that survey. On another, of 2500³ cells and 50,000 tiles, the three figures went from 10.8, 2.11 and 1.11 to 2.7, 1.57 and 1.10.
+
+**Wrong guesses.** Weight at every level made lumps that no cut can divide, and their neighbours got too much. And we took the remaining unevenness for the sample's noise, but three times the sample left it.
+The median tile has 1.036, since crowds and ballast take that share of the tiles. So 1.06 would leave 2% for everything else, where one plane of a tile is 1.5%.
+
+## What is left
+- With 1.5 ms of noise on each node once a second, the model gave 6.4 to 6.5 ms before and after. The gain shows only when nodes are quiet.
+- Lodging more than the first cells does not pay. Fifteen cells from the station, a machine's rays hardly share a column, so as many bytes would travel the other way.
+- A worker whose tiles have a lodged column does not replay its sweeps.
