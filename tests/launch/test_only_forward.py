@@ -51,6 +51,13 @@ def test_a_change_is_a_change_whatever_else_the_command_asks_for(tessel, machine
     assert run(tessel, [*machines, option], "passes=90", "weight=10").stdout == "180\n"
 
 
+def test_a_command_that_sets_a_tunable_is_told_if_it_begins_a_new_job(tessel):
+    tessel.write(PASSES)
+    assert "new job" not in run(tessel, [], "passes=10").stderr
+    again = run(tessel, ["--no-fusion"], "passes=12", "weight=10")
+    assert again.stdout == "120\n" and "this is a new job" in again.stderr
+
+
 @on_one_and_on_two
 def test_a_change_follows_the_last_iteration_and_keeps_its_place(tessel, machines):
     tessel.write(PASSES)

@@ -280,6 +280,10 @@ class Visit {
     } else {
       was_resumed_ = false;
       begin_another_job(request_, earlier, /*are_waiting=*/live && !saves);
+      // Its user may have meant the tunables' values as a change to the earlier job.
+      if (earlier && !request_.tuned.empty())
+        Display(request_).say(
+            "this is a new job: the one in its directory differs, and saved nothing");
     }
     complete_consent(request_.consent, ledger_.state().value_or(RunState{}), live);
     ledger_.describe(is_running ? describe_attached(request_, *earlier) : describe(request_));
