@@ -168,6 +168,17 @@ std::optional<job::Executable> read_cached_plan(const KernelCache& cache, const 
   return executable;
 }
 
+/// The objects that a program was last linked from, and the pieces in each.
+struct Objects {
+  struct Object {
+    std::string name;
+    std::map<std::string, std::uint64_t> lines;  // By symbol.
+    TESSEL_FIELDS(name, lines)
+  };
+  std::vector<Object> all;
+  TESSEL_FIELDS(all)
+};
+
 /// Another user who could rename it could swap what is compiled in it.
 fs::path make_private_folder() {
   std::string trouble;
@@ -261,19 +272,33 @@ class BuildFolder {
                                   compiler_.back(), *fault));
   }
 
-  /// Gives the object file's path. It is taken from the cache, if there is one.
+  std::string compiler() const { return fmt::format("{}", fmt::join(compiler_, " ")); }
+
+  /// Returns whether the cache has that object file.
+  bool fetch_object(const std::string& name, const KernelCache& cache) const {
+    const auto cached = cache.read(name + ".o");
+    if (cached) write_file_atomically(folder_ / (name + ".o"), *cached, Durability::cached);
+    return cached.has_value();
+  }
+
+  /// Gives the object file's name.
   std::string make_object(const std::string& unit, const Words& flags,
-                          const KernelCache* cache) const {
+                          const KernelCache& cache) const {
     const std::string name = cache_name(flags, unit), stem = folder_ / name;
-    if (const auto cached = cache ? cache->read(name + ".o") : std::nullopt) {
-      write_file_atomically(stem + ".o", *cached, Durability::cached);
-      return stem + ".o";
-    }
+    if (fetch_object(name, cache)) return name;
     write_file_atomically(stem + ".cpp", unit, Durability::cached);
     compile(stem, flags);
     probe_.get();
-    if (cache) cache->write(name + ".o", read_file(stem + ".o"));
-    return stem + ".o";
+    cache.write(name + ".o", read_file(stem + ".o"));
+    return name;
+  }
+
+  /// It is only data, so it is the same for all processors.
+  std::string make_glue(const std::string& glue) const {
+    const std::string stem = folder_ / "glue";
+    write_file_atomically(stem + ".cc", glue, Durability::cached);
+    run({"-fPIC", "-c", stem + ".cc", "-o", stem + ".o"});
+    return "glue";
   }
 
   /// What the compiler says of the loops that it has vectorised.
@@ -287,6 +312,7 @@ class BuildFolder {
 
   std::string link(Words objects, const std::string& level) const {
     const fs::path library = folder_ / (level + ".so");
+    for (std::string& name : objects) name = folder_ / (name + ".o");
     // The worker itself supplies libc and SLEEF.
     objects.insert(objects.end(), {"-shared", "-nostdlib", "-s", "-o", library, "-lgcc"});
     run(objects);
@@ -394,8 +420,64 @@ void in_parallel(std::size_t count, std::size_t threads,
   for (std::future<void>& helper : helpers) helper.get();
 }
 
+/// The kernels for one kind of processor. Those pieces that the program had when it was last built
+/// are not compiled again.
+class Library {
+ public:
+  /// `program` says which it is, and stays the same when it is edited.
+  Library(const BuildFolder& folder, const KernelCache& cache, const Pieces& pieces, Words flags,
+          const std::string& program, std::size_t cores)
+      : folder_(folder),
+        cache_(cache),
+        flags_(std::move(flags)),
+        list_(cache_name(flags_, folder.compiler() + "\n" + program) + ".objects") {
+    std::map<std::string, const Piece*> missing;
+    for (const Piece& piece : pieces.all) missing[piece.symbol] = &piece;
+    for (Objects::Object& object :
+         encoding::decode<Objects>(cache.read(list_).value_or("")).value_or(Objects()).all) {
+      std::uint64_t wanted = 0, all = 0;
+      for (const auto& [symbol, lines] : object.lines) {
+        all += lines;
+        wanted += missing.contains(symbol) ? lines : 0;
+      }
+      if (2 * wanted <= all || !folder.fetch_object(object.name, cache)) continue;
+      for (const auto& [symbol, lines] : object.lines) missing.erase(symbol);
+      objects_.all.push_back(std::move(object));
+    }
+    std::vector<const Piece*> to_build;
+    for (const Piece& piece : pieces.all)
+      if (missing.contains(piece.symbol)) to_build.push_back(&piece);
+    units_ = make_units(pieces.prelude, std::move(to_build), cores);
+    objects_.all.insert(objects_.all.begin(), units_.size(), {});
+  }
+
+  std::size_t count_units() const { return units_.size(); }
+
+  /// Different units may be built side by side.
+  void build(std::size_t unit) {
+    Objects::Object& object = objects_.all[unit];
+    object.name = folder_.make_object(units_[unit].code, flags_, cache_);
+    for (const Piece* piece : units_[unit].pieces) object.lines[piece->symbol] = piece->lines;
+  }
+
+  std::string link(const std::string& glue, const std::string& level) const {
+    Words names{glue};
+    for (const Objects::Object& object : objects_.all) names.push_back(object.name);
+    cache_.write(list_, encoding::encode(objects_));
+    return folder_.link(std::move(names), level);
+  }
+
+ private:
+  const BuildFolder& folder_;
+  const KernelCache& cache_;
+  Words flags_;
+  std::string list_;  // The name of `objects_` in the cache.
+  Objects objects_;   // Those of the units come first.
+  std::vector<Unit> units_;
+};
+
 job::Executable build_own(const Compiled& compiled, Processors processors,
-                          const KernelCache& cache) {
+                          const std::string& program, const KernelCache& cache) {
   job::Executable executable{plan::encode(compiled.plan)};
   Words missing;
   for (const std::string& level : levels_for(processors)) {
@@ -409,32 +491,50 @@ job::Executable build_own(const Compiled& compiled, Processors processors,
 
   const BuildFolder folder;
   const std::size_t cores = usable_cores();
-  Words units = make_units(compiled.source, std::max<std::size_t>(1, cores / missing.size()));
-  std::ranges::stable_sort(units, std::greater(), &std::string::size);
-  std::vector<Words> objects(missing.size(), Words(units.size()));
-  in_parallel(missing.size() * units.size(), cores, [&](std::size_t job) {
-    const std::size_t unit = job / missing.size(), level = job % missing.size();
-    objects[level][unit] =
-        folder.make_object(units[unit], flags_for(compiled.source, missing[level]),
-                           units.size() > 1 ? &cache : nullptr);
+  const Pieces pieces = make_pieces(compiled.source);
+  std::vector<Library> libraries;
+  libraries.reserve(missing.size());
+  std::vector<std::pair<std::size_t, std::size_t>> jobs;  // A unit, and its library.
+  for (const std::string& level : missing) {
+    libraries.emplace_back(folder, cache, pieces, flags_for(compiled.source, level), program,
+                           std::max<std::size_t>(1, cores / missing.size()));
+    for (std::size_t unit = 0; unit < libraries.back().count_units(); ++unit)
+      jobs.emplace_back(unit, libraries.size() - 1);
+  }
+  std::ranges::sort(jobs);
+  std::string glue;
+  in_parallel(jobs.size() + 1, cores, [&](std::size_t job) {
+    if (job == jobs.size())
+      glue = folder.make_glue(pieces.glue);
+    else
+      libraries[jobs[job].second].build(jobs[job].first);
   });
   for (std::size_t i = 0; i < missing.size(); ++i)
     cache.write(library_name(compiled, missing[i]),
-                executable.kernels[missing[i]] = folder.link(objects[i], missing[i]));
+                executable.kernels[missing[i]] = libraries[i].link(glue, missing[i]));
   return executable;
 }
 
-job::Executable build(const Compiled& compiled, Processors processors, const KernelCache& cache) {
+job::Executable build(const Compiled& compiled, Processors processors, const std::string& program,
+                      const KernelCache& cache) {
   std::vector<job::Executable> parts(compiled.bodies.size() + 1);
-  if (compiled.bodies.empty()) return build_own(compiled, processors, cache);
+  if (compiled.bodies.empty()) return build_own(compiled, processors, program, cache);
   in_parallel(parts.size(), 2, [&](std::size_t i) {
-    parts[i] = i == 0 ? build_own(compiled, processors, cache)
-                      : build(compiled.bodies[i - 1], processors, cache);
+    parts[i] = i == 0 ? build_own(compiled, processors, program, cache)
+                      : build(compiled.bodies[i - 1], processors,
+                              program + plan::prefix_of_body(i - 1), cache);
   });
   for (std::size_t i = 1; i < parts.size(); ++i)
     for (auto& [level, object] : parts[i].kernels)
       parts[0].kernels[plan::prefix_of_body(i - 1) + level] = std::move(object);
   return std::move(parts[0]);
+}
+
+job::Executable build(const Compiled& compiled, Processors processors, const KernelCache& cache) {
+  std::string program;
+  for (const SourceFile& file : compiled.program.source.sources)
+    if (!file.library) program += fs::absolute(file.name).string() + "\n";
+  return build(compiled, processors, program, cache);
 }
 
 void list_kernel_files(const Compiled& compiled, const Words& levels, const std::string& prefix,
@@ -453,9 +553,14 @@ job::Executable build(const Compiled& compiled, Processors processors) {
 
 std::string remarks_on_vectors(const emit::KernelSource& source) {
   const BuildFolder folder;
-  Words texts = make_units(source, usable_cores());
+  const Pieces pieces = make_pieces(source);
+  std::vector<const Piece*> all;
+  all.reserve(pieces.all.size());
+  for (const Piece& piece : pieces.all) all.push_back(&piece);
+  const std::vector<Unit> units = make_units(pieces.prelude, std::move(all), usable_cores());
+  Words texts(units.size());
   in_parallel(texts.size(), usable_cores(), [&](std::size_t i) {
-    texts[i] = folder.remarks_on(texts[i], flags_for(source, processor_levels().front()));
+    texts[i] = folder.remarks_on(units[i].code, flags_for(source, processor_levels().front()));
   });
   return fmt::format("{}", fmt::join(texts, ""));
 }

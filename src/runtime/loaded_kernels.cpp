@@ -90,7 +90,7 @@ void LoadedKernels::load_extern(const job::Job& job, const plan::Plan& plan,
 void* LoadedKernels::symbol(const std::string& name) const {
   void* const address = dlsym(handle_.get(), name.c_str());
   TESSEL_CHECK(address, "the kernels lack " + name);
-  return address;
+  return *static_cast<void* const*>(address);
 }
 
 kernel::ScalarKernel LoadedKernels::scalar_kernel(plan::KernelId id) const {

@@ -25,7 +25,7 @@ struct KernelSource {
   static constexpr char kLoopMark[] = "// each index\n";
 
   std::string prelude;
-  std::vector<Named> definitions;  // Of functions. A declaration has the same name.
+  std::vector<Named> definitions;  // Of types and functions. A declaration has the same name.
   std::vector<Named> pieces;       // Each exports the one symbol that it is named after.
   Subnormals subnormals = Subnormals::kept;
   bool calls_library = false;  // As ir::calls_library, anywhere.

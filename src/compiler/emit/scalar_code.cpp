@@ -173,7 +173,7 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
   };
   auto check = [&](const char* name) {
     const int number = add_check({expr.message, expr.op == Op::within, expr.span});
-    return fmt::format("tk::{}(k, {}, {})", name, number, operands());
+    return fmt::format("tk::{}(k, numbered({}), {})", name, number, operands());
   };
   // A loop of the program's own seldom vectorises, and one division at a time is faster as it is.
   const bool divides_in_lanes = expr.type.is_integer() && loop_depth_ == 0;
@@ -226,7 +226,7 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
     case Op::small_element: return fmt::format("({}).at[{}]", operand(0), operand(1));
     case Op::range:
       if (!may_be_too_long(program, expr)) return function("range_make");
-      return fmt::format("tk::checked_range(k, {}, {})", add_check({tree::kRangeIsTooLong, false, expr.span}), operands());
+      return fmt::format("tk::checked_range(k, numbered({}), {})", add_check({tree::kRangeIsTooLong, false, expr.span}), operands());
     case Op::product: return generic("product");
     case Op::axis: return fmt::format("tk::axis({}, {})", operand(0), expr.id);
     case Op::element: return element ? element(expr) : element_(expr);
@@ -288,7 +288,8 @@ std::string Writer::extern_caller(const Expr& call) {
     const int bad_count = add_check({tree::bad_count_message(function), true, function.span}),
               bad_position = add_check({tree::bad_position_message(function), true, function.span});
     body = fmt::format(
-        "return tk::checked_row(k, {}, {}, length, {}, [&](int64_t* positions, void* values, "
+        "return tk::checked_row(k, numbered({}), numbered({}), length, {}, [&](int64_t* positions, "
+        "void* values, "
         "int64_t room) {{\n{}}});\n",
         bad_count, bad_position, size_of(*function.entry), body);
   }
@@ -353,8 +354,10 @@ std::string Writer::call(tree::FunctionId id, const std::string& values,
       const auto message = fmt::format("calls are nested more than {} deep", kernel::kDeepestCalls);
       const auto too_deep = add_check({message, false, function.span});
       const auto too_large = add_check({tree::too_large_calls_message(), false, function.span});
-      body = fmt::format("const tk::Nested nested(k, {}, {});\nif (k.must_stop()) return {{}};\n{}",
-                         too_deep, too_large, body);
+      body = fmt::format(
+          "const tk::Nested nested(k, numbered({}), numbered({}));\nif (k.must_stop()) return "
+          "{{}};\n{}",
+          too_deep, too_large, body);
     }
     define(callee, fmt::format("// {}\n{} {{\n{}}}\n", function.name, head, body));
   }
@@ -489,7 +492,7 @@ std::string Writer::failure(const tree::Fail& fail, Span span) {
     values.push_back(fmt::format("tk::word_of({})", expression(*piece.value)));
   }
   values.resize(3, "0");
-  return fmt::format("k.require(false, {}, {});\n{}\n", add_check(std::move(check)),
+  return fmt::format("k.require(false, numbered({}), {});\n{}\n", add_check(std::move(check)),
                      fmt::join(values, ", "), give_up_);
 }
 

@@ -69,7 +69,9 @@ std::string TypeNames::name(const Type& type) {
       for (std::size_t i = 0; i < type.fields.size(); ++i)
         members += fmt::format(" {} f{};", name(type.fields[i]), i);
       const auto [entry, is_new] = structs_.emplace(members, fmt::format("T{}", structs_.size()));
-      if (is_new) definitions_ += fmt::format("struct {} {{{} }};\n", entry->second, members);
+      if (is_new)
+        definitions_.emplace_back(entry->second,
+                                  fmt::format("struct {} {{{} }};\n", entry->second, members));
       return entry->second;
     }
     default:

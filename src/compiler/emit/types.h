@@ -14,12 +14,14 @@ class TypeNames {
   std::string name(const Type& type);
   std::string literal(const Type& type, std::span<const std::byte> bytes);
 
-  /// The structs that have been named so far.
-  const std::string& definitions() const { return definitions_; }
+  /// The structs that have been named so far, each by its name.
+  const std::vector<std::pair<std::string, std::string>>& definitions() const {
+    return definitions_;
+  }
 
  private:
   std::map<std::string, std::string> structs_;  // By their members.
-  std::string definitions_;
+  std::vector<std::pair<std::string, std::string>> definitions_;
 };
 
 /// The real numbers and bools in a value, each with what selects it in C++, such as ".f1.at[2].re".

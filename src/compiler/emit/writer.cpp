@@ -108,8 +108,11 @@ Generated Writer::finish() && {
   const std::string prelude =
       "#include \"base/kernel/generated.h\"\n#include \"base/kernel/spmv.h\"\n#include "
       "\"base/kernel/tables.h\"\nnamespace tk = "
-      "tessel::kernel;\n" +
-      types_.definitions();
+      "tessel::kernel;\n"
+      "constexpr int64_t numbered(int64_t check) { return check; }\n";
+  std::vector<KernelSource::Named> types;
+  for (const auto& [name, code] : types_.definitions()) types.push_back({name, code});
+  definitions_.insert(definitions_.begin(), types.begin(), types.end());
   KernelSource source{prelude,         std::move(definitions_), std::move(pieces_),
                       plan.subnormals, calls_library_,          std::move(loops_)};
   return {std::move(plan), std::move(source)};
