@@ -43,6 +43,8 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Remembered rows, and four cliffs](remembered-rows.md) | Long calls that ignore an index, loops over rows, ragged rows, and look-ups in large tables |
 | [Fetching only the rows that are read](fetching-only-the-rows-read.md) | A look-up in a table that changes sends 7 MB in place of 13 GB |
 | [Straight code](straight-code.md) | Branches removed in the loop IR, interiors without border tests, and equivalent spellings |
+| [Computing a nest's dependences](computed-dependences.md) | Tables are filled on all the tiles, in any direction; stores to an index's own rows; rays go to their tables |
+| [Recompiling after an edit](recompiling-after-an-edit.md) | A new `print` compiles 7 kernels in place of 479 |
 | [Loops that carry a dependence](private-loops.md) | One kernel for the whole nest. Fast sweeping goes from 1,300 times the time of C++ to between 1.1 and 1.6 |
 | [Short rows and long shifts](short-rows-and-long-shifts.md) | Halos are sized at launch, short rows run as one long one, and fusion is measured on every program |
 | [Strips, components and shortcuts](strips-and-components.md) | Faster keyed steps, short dimensions and periodic borders, and the slow cases that one-line programs found |

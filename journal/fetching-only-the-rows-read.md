@@ -1,5 +1,7 @@
 # Fetching only the rows that are read
 
+The first design is described first. [Packed rows](#packed-rows) replaced it.
+
 ## The problem
 A program compared each of 60,000 rows of 256 numbers with eight rows near it: `sum[f in Features]((sound[one[k], f] - sound[other[k], f])^2)`.
 The rows change on every trip. Each of eight processes got a copy of all of `sound` on every trip, 860 MB in all, of which it read about thirty foreign rows.
@@ -45,3 +47,19 @@ That alone gave the last row 0.9, 1.1 and 1.0 s and 58 MB, and left the two abov
 ## Testing
 `tests/runtime/test_picked_rows.py` counts bytes, and compares random mixtures of twenty reads and eight changes with the interpreter, also with `TESSEL_FORGET=1`.
 A build that lost one row passed the first version of that test, which had set its variables after the fixture had copied the environment. It now fails all ten seeds.
+
+## Packed rows
+The copy with holes is gone, and so is the matching of subscripts in `emit/operands`. An ordinary sweep now stores the row of each read, so formulas, masks and borders are all covered. The runtime turns those into distances, and fetches the foreign rows by a scatter plan. A gather of a dense array is the case of rows with one element.
+
+| Option for a tile's own rows | Verdict |
+|---|---|
+| Copy them into the buffer too | Only if most reads are foreign. It would add a pass over the table |
+| Leave room after each array, as PETSc's ghosted vectors do | Not built. Arrays swap their storage |
+| A test in the kernel of which side a row is on | Not built. It changes the kernels' interface, and every look-up |
+| **Distances from one origin, mended when the storage moves** | Chosen. The kernel makes a plain look-up |
+
+A table of a known small size has one version, and so has a changing table whose subscripts stay. Their neighbours then fuse: a trip of an orders-by-customer program went from 4 passes to 2.
+Sorted keys also keep a state in registers. Together, on one process of a busy host: 0.48 s before, 0.30 and 0.38 with one version, and 0.24 and 0.29 with both. The twin takes 0.14.
+
+**Not deleted:** `can_look_up`, `lower/versions` and `passes/widen_versions`. A whole copy is still best for a lasting table, or for many subscripts that change, and only the sizes can tell. `Gather` remains for arrays that may be sparse, and `Fetching` for functions outside private loops, so the README's issue about those stands.
+To end the versions, make the inspector's sweep after fusion, from the slice of the fused sweep that computes the subscripts. A loop's first trip is also inspected twice, since a `Sweeper` drops its first binding.
