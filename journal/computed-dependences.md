@@ -38,6 +38,10 @@ Functions in expressions are written out too. Rays that are listed by event are 
 
 By event, a call outside the loop took 0.5 s more, and the sparse rows took 0.6 s to reach their owners.
 
+## Against the twins
+The chains took 2.23 s beside the twin's 1.94, in one run on four processes. `versus.py -n 8`, small and large, gave 0.35 and 0.50 for `warp_distance`, 0.96 and 0.35 for `warp_either_way`, 1.5 and 2.7 for `shop_orders`, and 2.3 and 1.5 for `similar_songs`.
+**Those eight are no verdict.** The load was about 140, and the twins, whose threads are bound to cores, took 2 to 22 times as long as earlier. Run them again on a quiet machine.
+
 ## Wrong guesses
 - Private loops were never tried at the top level of a program, so a ray tracer there took a round for each step. Nobody had noticed, since all the tests were inside an `iterate`.
 - I took a call in scalar code for an expression. It is a statement, and the first random test took four minutes.
