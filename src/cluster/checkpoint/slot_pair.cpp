@@ -1,6 +1,7 @@
 #include "cluster/checkpoint/slot_pair.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <cstring>
 
@@ -65,17 +66,19 @@ void SlotPair::write(std::string value) {
   contents.resize(whole_pages(contents.size()));
 
   FileDescriptor file = open_to_write(path(serial));
-  bool& name_is_synced = name_is_synced_[serial % 2];
-  if (file.size() == 0) {
-    name_is_synced = name_is_synced_[(serial + 1) % 2] = false;
+  struct stat status {};
+  const bool has_room =
+      ::fstat(file.get(), &status) == 0 && status.st_blocks * S_BLKSIZE >= std::int64_t{kPageBytes};
+  if (file.size() == 0 && !has_room) {  // It has just been made.
+    names_are_synced_ = false;
     // So the next value has its room, even if others fill the disk meanwhile.
     ::fallocate(open_to_write(path(serial + 1)).get(), FALLOC_FL_KEEP_SIZE, 0, contents.size());
   }
   attempted_ = value;
   file.write(contents);
   file.sync();
-  if (!name_is_synced) sync_directory(stem_.parent_path());
-  name_is_synced = true;
+  if (!names_are_synced_) sync_directory(stem_.parent_path());
+  names_are_synced_ = true;
   serial_ = serial;
   value_ = std::move(value);
 }

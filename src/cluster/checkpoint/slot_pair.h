@@ -34,7 +34,7 @@ class SlotPair {
   std::uint64_t serial_ = 0;
   std::optional<std::string> value_;
   std::optional<std::string> attempted_;  // A write that failed may still be there.
-  bool name_is_synced_[2] = {};
+  bool names_are_synced_ = false;
 };
 
 }  // namespace tessel::checkpoint
