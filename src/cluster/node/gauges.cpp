@@ -8,6 +8,7 @@
 #include <ctime>
 #include <fstream>
 #include <map>
+#include <numeric>
 #include <sstream>
 
 #include "base/file.h"
@@ -193,7 +194,11 @@ void Gauges::add_round_trips(protocol::Health& health) const {
   }
   health.late = float(sum.late - worst.late) / std::max(1, sum.all - worst.all);
   std::ranges::sort(means_s);
-  health.round_trip_s = float(means_s[(means_s.size() - 1) / 2]);
+  // Few trips meet the queue of a narrow link, so the median of such small samples often has none.
+  const std::size_t but_worst = std::max<std::size_t>(means_s.size() - 1, 1);
+  const double mean_s =
+      std::reduce(means_s.begin(), means_s.begin() + std::ptrdiff_t(but_worst)) / double(but_worst);
+  health.round_trip_s = float(std::max(means_s[(means_s.size() - 1) / 2], mean_s));
 }
 
 protocol::Health Gauges::health_between(const Sample& first, const Sample& last) const {

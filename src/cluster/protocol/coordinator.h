@@ -126,6 +126,7 @@ class Coordinator {
     Ticks since, stalled_for = 0;
     std::optional<Ticks> start_took;      // Until the first iteration was complete.
     std::deque<std::int64_t> iterations;  // At each of the last few reckonings.
+    double best_rate = 0;                 // Over those, in iterations a second.
     std::map<Peer, float> reckoned_s;     // The age of each machine's last reading.
     std::optional<Crash> crash;
     std::optional<Ailment> ailment;

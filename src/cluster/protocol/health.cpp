@@ -38,14 +38,17 @@ double unavoidable_cost(std::vector<double> costs, std::size_t spares) {
   return replaced < costs.size() ? costs[replaced] : 0;
 }
 
-Baseline::Baseline(std::span<const Health> machines, double iterations_per_s)
-    : iterations_per_s_(iterations_per_s) {
+Baseline::Baseline(std::span<const Health> machines, double iterations_per_s, double slowdown)
+    : iterations_per_s_(iterations_per_s), slowdown_(slowdown) {
   for (auto gauge :
        {&Health::starved, &Health::loop_s, &Health::disk_busy, &Health::held,
         &Health::written_bytes, &Health::round_trip_s, &Health::wake_s, &Health::lost_per_s,
         &Health::lost_share, &Health::still, &Health::late, &Health::working})
     median_.*gauge = median_of(machines, gauge);
-  for (const Health& machine : machines) processors_.insert(machine.processors);
+  for (const Health& machine : machines) {
+    processors_.insert(machine.processors);
+    longest_round_trip_s_ = std::max(longest_round_trip_s_, machine.round_trip_s);
+  }
 }
 
 std::optional<Slowness> Baseline::judge(const Health& machine) const {
@@ -121,7 +124,13 @@ std::optional<Slowness> Baseline::judge_delay(const Health& machine) const {
   if (median_.round_trip_s <= 0 || excess < kNoise + machine.wake_s + median_.wake_s ||
       machine.round_trip_s < kOutlier * median_.round_trip_s || judge_stillness(machine))
     return std::nullopt;
-  return Slowness{Resource::network, kTripsEach * excess * iterations_per_s_,
+  // A ping meets only what is left of a burst, and often none. So the worst machine also answers
+  // for what the job is seen to lose, within reason.
+  constexpr double kMostUnderstatement = 4;
+  double cost = kTripsEach * excess * iterations_per_s_;
+  if (machine.round_trip_s == longest_round_trip_s_)
+    cost = std::max(cost, std::min(slowdown_, kMostUnderstatement * cost));
+  return Slowness{Resource::network, cost,
                   fmt::format("a round trip from it takes {:.1f} ms, and from the others {:.1f} ms",
                               1e3 * machine.round_trip_s, 1e3 * median_.round_trip_s)};
 }

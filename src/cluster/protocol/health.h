@@ -23,7 +23,7 @@ struct Health {
   float loop_s = 0;   // The best time of a fixed computation.
   float disk_busy = 0, held = 0;  // The latter is the share in which workers waited for a save.
   float written_bytes = 0;        // In the whole epoch.
-  float round_trip_s = 0;         // The mean on its median link, or 0 if none answered.
+  float round_trip_s = 0;         // The mean on its typical link, or 0 if none answered.
   float wake_s = 0;               // How long the node waits for a processor, on average.
   float lost_per_s = 0, lost_share = 0;  // Stalls of TCP; the share is of the segments sent.
   float still = 0;  // The share in which the node or a worker was stopped or suspended.
@@ -61,7 +61,8 @@ double unavoidable_cost(std::vector<double> costs, std::size_t spares);
 /// What is usual among the machines that work.
 class Baseline {
  public:
-  Baseline(std::span<const Health> machines, double iterations_per_s);
+  /// `slowdown` is the share by which that rate is below the epoch's best.
+  Baseline(std::span<const Health> machines, double iterations_per_s, double slowdown = 0);
 
   /// The worst that ails a machine, if that costs at least `kLeastCost`.
   std::optional<Slowness> judge(const Health& machine) const;
@@ -80,7 +81,8 @@ class Baseline {
 
   Health median_;
   std::multiset<std::uint64_t> processors_;
-  double iterations_per_s_;
+  double iterations_per_s_, slowdown_;
+  float longest_round_trip_s_ = 0;
 };
 
 }  // namespace tessel::protocol

@@ -80,6 +80,8 @@ void Coordinator::keep_accounts(Leading& phase) {
   const double rate = double(reached.back() - reached.front()) * ticks::second /
                       (ticks::reckoning * std::max<int>(reached.size() - 1, 1));
 
+  if (reached.size() > kReckoningsOfRate) phase.best_rate = std::max(phase.best_rate, rate);
+
   std::vector<Health> working;
   std::vector<double> debts_s;
   for (const auto& [peer, follower] : followers_) {
@@ -89,7 +91,7 @@ void Coordinator::keep_accounts(Leading& phase) {
     debts_s.push_back(accounts_.of(follower.profile.name).slow_s());
   }
   if (std::ssize(working) < std::max(2, phase.leader.roster().holders)) return;
-  const Baseline baseline(working, rate);
+  const Baseline baseline(working, rate, rate < phase.best_rate ? 1 - rate / phase.best_rate : 0);
   std::vector<std::optional<Slowness>> findings;
   std::vector<double> costs;
   for (const auto& [peer, follower] : followers_) {

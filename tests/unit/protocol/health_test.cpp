@@ -38,6 +38,20 @@ TEST(Health, ADiskIsSlowOnlyForItsLoadAndOnlyIfWorkersWait) {
   EXPECT_FALSE(verdict(loaded, waiting));
 }
 
+TEST(Health, OnlyTheSlowestLinkAnswersForWhatTheJobIsSeenToLose) {
+  std::vector<Health> machines(5, {.round_trip_s = 1e-4F});
+  machines[0].round_trip_s = 0.0051F;
+  machines[1].round_trip_s = 0.0041F;
+  const auto cost = [&](int machine, double slowdown) {
+    return Baseline(machines, 20, slowdown).judge(machines[machine]).value_or(Slowness{}).cost;
+  };
+  EXPECT_NEAR(cost(0, 0), 0.2, 1e-6);
+  EXPECT_NEAR(cost(0, 0.45), 0.45, 1e-6);
+  EXPECT_NEAR(cost(0, 0.9), 0.8, 1e-6);
+  EXPECT_NEAR(cost(1, 0.9), 0.16, 1e-6);
+  EXPECT_EQ(cost(2, 0.9), 0);
+}
+
 TEST(Health, ADelayMattersOnlyToShortIterationsAndLossOnlyIfItIsThisMachines) {
   const auto distant = [](Health& one) { one.round_trip_s = 0.02; };
   EXPECT_EQ(verdict(distant), Resource::network);
