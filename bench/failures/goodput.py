@@ -5,6 +5,7 @@
 
 Each run has its own six working machines and three spares, in three racks. An iteration is mostly 30 ms of sleep, so a run needs about
 one core. Speed is the rate of new iterations from the first fault to a minute later, over the rate in the 15 s before; `none` shows the noise.
+A host whose load changes moves that ratio. So each run also gives the seconds in which the job stood or repeated: gaps of over five iterations.
 The exit status is 0 if every run gives the bytes of one process, and every median meets its target. TESSEL names another build.
 """
 
@@ -19,6 +20,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -40,6 +42,7 @@ class Kind(NamedTuple):
 class Run(NamedTuple):
     speed: float
     restarts: int
+    stood_s: float
     is_right: bool
 
 
@@ -197,7 +200,8 @@ def measure(prepared: Path, name: str) -> Run:
         before = sum(site.struck - CALM_S < end <= site.struck for end in ends) / CALM_S
         after = sum(site.struck < end <= site.struck + 60 for end in ends) / 60
         is_done = site.command.wait(None).returncode == 0
-        return Run(after / before, restarts, is_done and files_in(site.outputs) == files_in(prepared / "expected"))
+        gaps = [end - start for start, end in pairwise(ends) if site.struck < end <= site.struck + 60]
+        return Run(after / before, restarts, sum(gap for gap in gaps if gap > 5 / before), is_done and files_in(site.outputs) == files_in(prepared / "expected"))
 
 
 def main() -> int:
@@ -212,12 +216,12 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as prepared, Tessel(prepared) as tessel, ProcessPoolExecutor(args.jobs) as pool:
         prepare(tessel)
         coming = {name: [pool.submit(measure, Path(prepared), name) for _ in range(args.runs)] for name in args.kinds or KINDS}
-        print("| Failure | Target | Median | Each run, with its restarts | Bytes |\n|---|--:|--:|---|---|")
+        print("| Failure | Target | Median | Each run, with its restarts and seconds stood | Bytes |\n|---|--:|--:|---|---|")
         for name, futures in coming.items():
             runs = [future.result() for future in futures]
             median, is_right = statistics.median(run.speed for run in runs), all(run.is_right for run in runs)
             has_failed |= median < KINDS[name].target or not is_right
-            each = ", ".join(f"{run.speed:.0%} ({run.restarts})" for run in runs)
+            each = ", ".join(f"{run.speed:.0%} ({run.restarts}, {run.stood_s:.1f})" for run in runs)
             print(f"| {name} | {KINDS[name].target:.0%} | {median:.0%} | {each} | {'equal' if is_right else 'WRONG OR MISSING'} |", flush=True)
     return int(has_failed)
 

@@ -14,6 +14,7 @@ from __future__ import annotations
 import argparse
 import dataclasses
 import json
+import math
 import sys
 import tempfile
 from pathlib import Path
@@ -23,11 +24,13 @@ sys.path.extend(str(Path(__file__).resolve().parents[2] / folder) for folder in 
 from counts import count_control, count_files
 from iteration import INSTALMENTS, Machine, Replay, lay_out
 from rays import NONZEROS_A_CELL, Survey
+from recovery_counts import MACHINES, count_recovery
 from support import Tessel
 
 BYTES_A_NONZERO = 12  # In the file.
 MOST_STREAMS = 512  # Writers of a file, unless there are more machines: `streams_for` in data/dense/file_order.cpp.
 MOST_LOST = 50  # Iterations, by promise 3. A histogram is made as often.
+PASSES, FAN_OUT = 11, 32  # A recovery's orders and reports, each of which passes along the tree of machines.
 
 
 @dataclasses.dataclass
@@ -47,6 +50,8 @@ class Assumed:
     requests_a_s: float = 50_000
     launch_s: float = 1  # Until the launcher has started the nodes.
     restart_s: float = 0.3  # For a machine to start its workers, and for those to connect.
+    handling_us: float = 50  # Of one message, by the process that gets it.
+    loaded_gb_s: float = 0.65  # By one worker, from a checkpoint: journal/survivors-keep-their-processes.md.
     placed_nonzeros_a_s: float = 1e7  # By one worker: docs/scaling.md.
     histogram_ms: float = 6
 
@@ -115,15 +120,21 @@ class Model:
         ]
 
     def recovery(self) -> list[Term]:
-        """From a machine that falls silent. Only the spare reads the inputs, or fetches what was kept of them."""
+        """From a machine that falls silent. The job has kept its operator by then."""
         site, counts = self.site, self.counts
-        one_copy = self.saved_bytes / 2
+        link, disk = 1e9 * site.link_gb_s, 1e9 * site.disk_gb_s
+        hops = counts["hops_a_recovery"] * math.log(site.machines * site.workers, MACHINES) + PASSES * math.ceil(math.log(site.machines, FAN_OUT))
+        # Survivors read as much as the spare stores, to check their copies.
+        copies, operator = counts["saves_to_a_spare"] * self.saved_bytes, 5 * BYTES_A_NONZERO * NONZEROS_A_CELL * site.cells_a_machine
+        loading_s = (copies / 2 + operator) / (1e9 * site.workers * site.loaded_gb_s)
         return [
             Term("noticing", counts["silence_s"], 0.3, "as timed here"),
             Term("regrouping", site.restart_s + site.machines * counts["recovery_s_a_machine"], site.restart_s,
                  f"{1e3 * counts['recovery_s_a_machine']:.2f} ms of the coordinator for each machine"),
-            Term("restoring", one_copy / (1e9 * site.link_gb_s) + 2 * one_copy / (1e9 * site.disk_gb_s), one_copy / (1e9 * site.link_gb_s),
-                 "the spare's copy is read, sent and stored"),
+            Term("waiting", hops * (site.latency_us + site.handling_us) / 1e6 + counts["syncs_a_recovery"] * site.sync_ms / 1e3, 0,
+                 f"{hops:.0f} hops and {counts['syncs_a_recovery']:.0f} syncs"),
+            Term("restoring", (copies + operator) / min(link, disk) + loading_s, self.saved_bytes / 2 / link,
+                 f"{copies / 1e6:.0f} MB of copies and {operator / 1e6:.0f} MB of the fullest operator go to the spare"),
             Term("repeating", MOST_LOST * 3 / 4 * with_saves(self.iteration_s, self.save_s), 0, "three quarters of the most that may be lost"),
         ]
 
@@ -140,7 +151,7 @@ def counts_of_build(kept: Path | None) -> dict[str, float]:
     if kept and kept.exists():
         return json.loads(kept.read_text())
     with tempfile.TemporaryDirectory() as directory, Tessel(directory) as tessel:
-        counts = count_files(tessel) | count_control(tessel)
+        counts = count_files(tessel) | count_control(tessel) | count_recovery(tessel)
     if kept:
         kept.write_text(json.dumps(counts, indent=1))
     return counts
