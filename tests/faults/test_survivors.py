@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+from support import wait_until
+
 
 def workers(job):
     return {one["rank"]: one["pid"] for machine in job.machines() for one in machine["workers"]}
@@ -29,6 +31,15 @@ def test_the_workers_of_other_machines_outlive_a_loss(job, role):
     victim = job.followers()[0] if role == "follower" else job.coordinator()
     lost = ranks_on(job, victim)
     assert replaced_by(job, lambda: job.kill(victim)) == lost
+    job.finish()
+
+
+def test_a_spare_has_started_its_workers_beforehand(integer_job):
+    job = integer_job.start(machines=4, spares=1, processes=8)
+    waiting = wait_until(lambda: len(found := {pid for pid, name in job.tessel.processes().items() if name == "tessel-standby"}) == 2 and found)
+    job.kill(job.followers()[0])
+    job.wait_for_recovery()
+    assert waiting < set(workers(job).values())
     job.finish()
 
 

@@ -37,7 +37,7 @@ using Kind = protocol::Fault::Kind;
 
 void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
   epoch_.emplace(EpochState{roster, seat, job, Gauges(*setting_.activity, job.threads)});
-  if (ranks().size() == 0) dismiss();
+  if (job.saves && ranks().size() == 0) stand_by();
   look_around_each_second();
   if (!job.saves || roster.is_spare(seat)) return;
   epoch_->copier = std::make_unique<Copier>(
@@ -54,6 +54,18 @@ void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTer
                 member_->copy_synced(copy...);
               },
           .on_failure = [this](Kind kind, std::string text) { fail(kind, std::move(text)); }});
+}
+
+/// A spare starts as many workers as the first seat has, so that none must be forked in a recovery.
+/// They load no library until they are called, since the job checks those only then.
+void Crew::stand_by() try {
+  const std::string& job = epoch_->job.payload;
+  const int count = epoch_->roster.ranks_of(0).size();
+  if (workers_ && epochs_from_there_ == 0 && workers_->suits(job, count)) return;
+  epochs_from_there_ = 0;
+  workers_.emplace(loop_, zygote_, job, count);
+} catch (const WorldError&) {
+  dismiss();  // It tries again if it is called on.
 }
 
 void Crew::close() {

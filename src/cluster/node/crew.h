@@ -94,6 +94,7 @@ class Crew final : public protocol::Crew {
 
   WorkerOrder order_for(const checkpoint::CheckpointId& from, const protocol::Begin& begin) const;
   void start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin);
+  void stand_by();
   void keep_or_renew_workers(job::Point origin);
   void hear(int index, WorkerMessage message);
   void take_line(says::Line line);
