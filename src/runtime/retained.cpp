@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/flat.h"
+#include "runtime/memory_limit.h"
 
 namespace tessel::runtime {
 
@@ -58,7 +59,10 @@ void Retained::take_arrays(Worker& worker) {
     if (seal.entries && array.versions[kEntries] != 0 && taken.insert(instance.sparse.get()).second)
       array.entries = std::move(const_cast<sparse::Sorted&>(*instance.sparse->sorted_form()).tiles);
     // NOLINTEND(cppcoreguidelines-pro-type-const-cast)
-    if (seal.elements && seal.version_of_elements == array.versions[kElements])
+    // The array that takes their memory has addresses of its own at first, and `ulimit` counts
+    // those.
+    if (seal.elements && seal.version_of_elements == array.versions[kElements] &&
+        !process_memory_limit())
       array.elements = std::move(instance.dense);
   }
   arrays_.merge(sealed);  // It is empty, unless the epoch has ended while it was being restored.

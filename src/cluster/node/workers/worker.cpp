@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/encoding.h"
@@ -173,6 +174,8 @@ void run_worker(WorkerStart start) {
     last = std::move(order);
     release_free_memory();  // Or arrays that are mostly untouched would be given pages, and
                             // cleared.
+    // Resets the peak of its memory, in which the next epoch's saves would be counted twice.
+    std::ofstream("/proc/self/clear_refs") << 5;
     ::sched_setaffinity(0, sizeof all_cores, &all_cores);
     tell(start.channel.get(), says::StandingBy{});
   }
