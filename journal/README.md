@@ -29,6 +29,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Names and fields, once](names-and-fields-once.md) | Names are resolved to ids once. A formula is typed once, and then expanded for each field |
 | [Derivatives](derivatives.md) | `adjoint` and `with_gradient` turn a checked tree into another; about 1.1 times the hand-written time |
 | [Catalogues](catalogues.md) | Names and times are records of integers, and sorting is in the library; under twice pandas' time |
+| [Larger small matrices](larger-small-matrices.md) | Cholesky in panels, and reflections for eigenvalues. Also a preconditioner for `lbfgs` |
 
 ## The compiler
 | Entry | Outcome |

@@ -21,13 +21,13 @@ def each(tessel, work, matrices):
     np.save(tessel.directory / "A.npy", matrices)
     n, kind = matrices.shape[1], "c128" if np.iscomplexobj(matrices) else "f64"
     program = tessel.write(PROGRAM.format(n=n, type=kind, work=work))
-    tessel("run", program, *(["-n", 2] if n == 4 else ["--interpret"]), "--input", ".", "--output", ".")
+    tessel("run", program, *(["-n", 2] if n in (4, 37) else ["--interpret"]), "--input", ".", "--output", ".")
     return np.load(tessel.directory / "result.npy")
 
 
 def random(n):
     real, imaginary = np.random.default_rng(n).normal(size=(2, 20, n, n))
-    return real + 1j * imaginary if n == 3 else real
+    return real + 1j * imaginary if n in (3, 18) else real
 
 
 @pytest.mark.parametrize("n", [1, 3, 4, 9])
@@ -40,7 +40,7 @@ def test_solve(tessel, n):
     np.testing.assert_allclose(x[1:], [np.linalg.solve(a, a[0]) for a in matrices[1:]], rtol=1e-8)
 
 
-@pytest.mark.parametrize("n", [1, 3, 4, 9])
+@pytest.mark.parametrize("n", [1, 3, 4, 9, 18, 32, 37])
 def test_cholesky(tessel, n):
     matrices = random(n) @ random(n).conj().transpose(0, 2, 1) + np.eye(n)
     matrices[0, -1, -1] = -1
@@ -49,7 +49,7 @@ def test_cholesky(tessel, n):
     np.testing.assert_allclose(lower[1:], np.linalg.cholesky(matrices[1:]), atol=1e-12)
 
 
-@pytest.mark.parametrize("n", [1, 2, 4, 9])
+@pytest.mark.parametrize("n", [1, 2, 4, 9, 37])
 def test_symmetric_eigen(tessel, n):
     matrices = random(n) + random(n).transpose(0, 2, 1)
     matrices[:4] = [np.zeros((n, n)), np.eye(n), np.ones((n, n)), 1 - np.eye(n)]

@@ -124,3 +124,19 @@ def test_neither_a_vast_guess_nor_a_steep_valley_passes_for_the_minimum(tessel, 
         let least = lbfgs(bowl, x)
         print least.converged, max_abs(x - 1) < 1e-4""")
     assert tessel("run", program, "--interpret").stdout == "true true\n"
+
+
+@pytest.mark.parametrize("ceiling", ["inf", "0.5"])
+def test_a_preconditioner_of_any_scale_undoes_bad_units(tessel, ceiling):
+    program = tessel.write(f"""import solvers
+        region Line = [0..200]
+        var w, best: [Line] f64
+        [i in Line] {{ w = 1e6^(i / 199); best = sin(i) }}
+        fn bowl(v: [Line] f64, inout gradient: [Line] f64) -> f64 {{
+          gradient = w * sinh(v - best)
+          return sum(w * 2 * sinh((v - best) / 2)^2)
+        }}
+        var x, y: [Line] f64
+        let helped = lbfgs(bowl, x, limit = 40, upper = {ceiling}, precondition = fn(g) = 1e9 * g / w)
+        print helped.converged, max_abs(x - min(best, {ceiling})) < 1e-6, lbfgs(bowl, y, limit = 40, upper = {ceiling}).converged""")
+    assert tessel("run", program, "--interpret").stdout == "true true false\n"
