@@ -186,7 +186,7 @@ def test_a_published_file_is_the_users_and_is_named_if_it_is_gone(machines, path
 
 
 def test_a_submitter_whose_disk_is_from_before_the_end_was_repeated_catches_up(machines):
-    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k % 280 == 10 { write u to "u.npy" } }\nwrite u to "u.npy"')
+    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k % 280 == 10 { write u to "u.npy" } }\nu += held(int(max(u)))\nwrite u to "u.npy"')
     job, earlier = machines.directory / "job", machines.directory / "earlier"
     machines.pace.hold(100)
     machines.submit()
@@ -199,16 +199,16 @@ def test_a_submitter_whose_disk_is_from_before_the_end_was_repeated_catches_up(m
     machines.finish()
 
     (machines.data / "u.npy").unlink()
-    machines.pace.hold(299)
-    (machines.pace.folder / "reached-299").unlink()
+    machines.pace.hold(300)
+    (machines.pace.folder / "reached-300").unlink()
     machines.submit()
     machines.join("ab")
-    machines.pace.wait_for(299)
+    machines.pace.wait_for(300)
     machines.kill_submitter()
     shutil.rmtree(job)
     earlier.rename(job)
     machines.submit("--pause-limit", 30)
-    machines.pace.release(299)
+    machines.pace.release(300)
     machines.finish()
     assert np.load(machines.data / "u.npy")[0] == 300
 

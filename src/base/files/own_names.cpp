@@ -17,8 +17,8 @@ constexpr const char* kMoreOfAJobs[] = {
     "job.json",       "job.facts",    "job.frontier",      "job.id",           "job.moves",
     "job.variables",  "lock",         "log.edited-*",      "printed.earlier",  "program.sources",
     "inputs.doubted", "inputs.last",  "inputs.lengthened", "published.before", "published.name",
-    "restart.ended",  "outputs.kept", "scratch",           "batch-values",     "report.html",
-    "*.partial"};
+    "restart.ended",  "outputs.kept", "results.earlier",   "scratch",          "batch-values",
+    "report.html",    "*.partial"};
 
 bool matches(const std::string& pattern, const std::string& name) {
   return fnmatch(pattern.c_str(), name.c_str(), FNM_PERIOD) == 0;
