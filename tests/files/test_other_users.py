@@ -282,7 +282,7 @@ def test_he_cannot_end_a_job_by_taking_the_name_of_its_stage(site):
 
 
 def test_the_report_of_a_failed_build_is_private(site):
-    compiler = site.shell.write('#!/bin/sh\ncase "$*" in *-fsyntax-only*|*-dump*|*--version*) exec g++ "$@" ;; esac\necho secret; exit 1\n', "failing")
+    compiler = site.shell.write('#!/bin/sh\ncase "$*" in *-fsyntax-only*|*-dump*|*--version*|*-nostdlib*.cpp*) exec g++ "$@" ;; esac\necho secret; exit 1\n', "failing")
     site.give(compiler, USER, 0o755)
     site.run("print 1", status=70, env={"TESSEL_CXX": str(compiler), "TMPDIR": str(site.tmp)})
     assert [path.stat().st_mode & 0o777 for path in site.tmp.glob("*.log")] == [0o600]
