@@ -8,10 +8,12 @@
 #include "comm/scatter/schedule.h"
 
 #include <algorithm>
+#include <climits>
 #include <deque>
 #include <map>
 #include <utility>
 
+#include "base/thresholds.h"
 #include "comm/collectives/all_to_all.h"
 #include "comm/scatter/board.h"
 #include "comm/transport/message_reader.h"
@@ -289,7 +291,10 @@ class Planner {
 
   /// Lets a fetch end on a board if that pays, and otherwise in messages.
   void plan_last_hop(const std::vector<Leaves>& leaves, Underway& to_forward) {
-    if (!route_.crosses_network(0) && plan_board(leaves, to_forward)) return;
+    // Between machines boards were no faster, and perhaps slower, on the one kind of host that was
+    // tried. Try them where a machine has over 16 workers (journal/one-copy-for-a-machine.md).
+    const bool may_pay = team_.endpoint().placement().machines() <= threshold(1, INT_MAX);
+    if (may_pay && !route_.crosses_network(0) && plan_board(leaves, to_forward)) return;
     for (std::size_t i = 0; const Selection& own : awaited_)
       schedule_.tiles[own.row].of_leaves.add(Action::copy, {hop_at(0).received.ports[i++].row}, own,
                                              own.list.size());

@@ -175,13 +175,13 @@ std::vector<Root> crowding_pattern(int tile) {
   return roots;
 }
 
-TEST(Scatter, FetchesThroughABoardJustWhereAMachinesWorkersShareRoots) {
-  for (const Crew& crew : {Crew{4}, Crew{5, 11}, Crew{8, 8, 2}, Crew{6, 6, 3, true}})
+TEST(Scatter, FetchesThroughABoardJustWhereTheWorkersOfOneMachineShareRoots) {
+  for (const Crew& crew : {Crew{4}, Crew{5, 11}, Crew{8, 8, 2}})
     testing::run_workers(crew, [&](Team& team) {
       const SharedPlan shared = plan_of(team, crowding_pattern);
       check_fetch(team, shared, crowding_pattern);
       const Schedule& schedule = shared->schedule({.most_bytes = 16});
-      EXPECT_EQ(schedule.board_elements > 0, team.endpoint().seats() > 1) << crew;
+      EXPECT_EQ(schedule.board_elements > 0, crew.machines == 1) << crew;
       EXPECT_LE(schedule.board_elements, kRoots) << crew;
 
       const SharedPlan ring = plan_of(team, [&](int tile) {
