@@ -48,6 +48,8 @@ A machine with a core for each worker and bandwidth to spare may differ: compare
 `skew` was not tried. Its nonzeros are at home, and are multiplied block by block inside the sweep, so a thief would need the sweep's arrays too.
 
 ## What it points to
+[Later bounds](one-copy-for-a-machine.md) overturn this section: all the passes together are 16%.
+
 **One further copy of a tile's slots, 0.54 MB, cost 11% of an iteration.** That copy went to shared memory, on small pages, as messages do. An iteration already passes over as many bytes about nine times:
 it packs, reads and stores them to fetch, and clears, sums, packs and reads them to reduce. So on `rays` the lever is fewer slots and fewer passes over them, and not balance.
 
