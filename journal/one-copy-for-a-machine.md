@@ -50,7 +50,10 @@ No bit changes. Each row is by itself, within a run.
 On a board each root is written once, and a reader gathers its slots in their own order. The fetch then ends after 345 us and not 564. But taking is no faster, at 5 ns a slot, where a model had 3.
 We blamed narrow stores and small pages. Stores of 32 bytes, prefetching the slots and a board on huge pages each gained nothing.
 
-BOARD_RUNS
+In separate runs on two machines, `rays` took 1.04 times as long with a board (13 pairs, 0.84 to 1.19; a disturbed one is left out), and `skew` 1.01 (30 pairs). On one machine `rays` took 0.97 (6 pairs).
+We do not know why the two methods disagree, so **only a job on one machine has boards**; with low thresholds every job has.
+
+On matrices that it was not tuned for, at 8 processes of a busy Xeon, the samples spent in moving fell by 29% for NAS CG A, and rose by 17% for a power-law graph, whose elements have few readers. So a board needs four readers for an element, and not two.
 
 ## Built, and lost
 **Slots as work in the layout of `skew`** ([patch](patches/slots-as-work.patch)). The tile under the busiest station has 73,000 slots, where the mean is 20,000. We charged each slot to one of its nonzeros, and fitted the layout again, twice.
@@ -84,7 +87,8 @@ Reading in place loses because an owner wants an element or two of each cache li
 ## Not built, because of their bounds
 - **Faces read in place** would save one of two copies, and both are 6% of `latency` without saves.
 - **One meeting an iteration** gains 6% there *before* its price: `r` computed on ghosts, which is a fifth more cells, and a halo with corners that is two deep. [The design](stealing-chunks.md#not-built-one-meeting-an-iteration) would widen every shape's halo.
-  MODEL
+  At 2,000 machines it gains nothing: `bench/whole_job` replays 6.34 ms with the halo awaited before the round or after it, since the sums' two hops take longer (10.33 at 10 Gb/s, and 4.40 on InfiniBand).
+- **More of the halo leaving early.** With all of it early, that replay changes by 0.01 ms at most. So it stays at [71%](faces-that-leave-early.md), where 75% was asked for. Both replays are from before heavy lines were lodged.
 - **Idle workers add up for the slowest.** All of the owners' adding is 4%.
 
 ## Threads
@@ -104,3 +108,4 @@ A sixth of the work on one thread of 16 is more than enough to explain the third
 ## What to do next
 The slowest worker's kernel takes 1.3 times the mean, and even plain streaming has that spread. Only [stealing](stealing-chunks.md) can use that time, and it failed on the price of separate sums.
 Before any more of this, time `rays` on a host whose cores are its own: if the spread goes, the waiting was never Tessel's. What else is left is fewer bytes: fewer slots, and the format for pairs.
+[patches/slots-in-bricks.patch](patches/slots-in-bricks.patch) runs, but was not timed; the model promises 2 to 3%, and it changes bits.

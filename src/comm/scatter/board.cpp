@@ -16,7 +16,7 @@ struct Need {
 /// must have several readers, and must stay in a cache between them.
 bool pays(transport::Endpoint& endpoint, Need all, std::size_t element_bytes) {
   constexpr std::size_t kMostBytes = 32 << 20;
-  const auto least_readers = threshold<std::size_t>(2, 0);
+  const auto least_readers = threshold<std::size_t>(4, 0);
   const std::size_t bytes = all.in_section * element_bytes;
   return bytes > 0 && bytes <= kMostBytes && all.in_messages >= least_readers * all.in_section &&
          endpoint.can_share(2 * bytes);

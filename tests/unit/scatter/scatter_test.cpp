@@ -176,7 +176,7 @@ std::vector<Root> crowding_pattern(int tile) {
 }
 
 TEST(Scatter, FetchesThroughABoardJustWhereTheWorkersOfOneMachineShareRoots) {
-  for (const Crew& crew : {Crew{4}, Crew{5, 11}, Crew{8, 8, 2}})
+  for (const Crew& crew : {Crew{7}, Crew{5, 11}, Crew{14, 14, 2}})
     testing::run_workers(crew, [&](Team& team) {
       const SharedPlan shared = plan_of(team, crowding_pattern);
       check_fetch(team, shared, crowding_pattern);
@@ -193,7 +193,7 @@ TEST(Scatter, FetchesThroughABoardJustWhereTheWorkersOfOneMachineShareRoots) {
 
 // The owner needs nothing from its readers, so only they can hold it back.
 TEST(Scatter, LeavesABoardAloneUntilItsSlowestReaderHasFinished) {
-  testing::run_workers(Crew{4}, [&](Team& team) {
+  testing::run_workers(Crew{7}, [&](Team& team) {
     const std::vector<Root> pattern = crowding_pattern(team.rank());
     Fetch fetch(plan_of(team, crowding_pattern), sizeof(int));
     for (int use = 0; use < 8; ++use) {
