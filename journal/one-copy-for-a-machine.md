@@ -50,7 +50,7 @@ No bit changes. Each row is by itself, within a run.
 On a board each root is written once, and a reader gathers its slots in their own order. The fetch then ends after 345 us and not 564. But taking is no faster, at 5 ns a slot, where a model had 3.
 We blamed narrow stores and small pages. Stores of 32 bytes, prefetching the slots and a board on huge pages each gained nothing.
 
-In separate runs on two machines, `rays` took 1.04 times as long with a board (13 pairs, 0.84 to 1.19; a disturbed one is left out), and `skew` 1.01 (30 pairs). On one machine `rays` took 0.97 (6 pairs).
+In separate runs on two machines, `rays` took 1.04 times as long with a board (13 pairs, 0.84 to 1.19; a disturbed one is left out), and `skew` 1.00 (30 pairs). On one machine `rays` took 0.97 (6 pairs).
 We do not know why the two methods disagree, so **only a job on one machine has boards**; with low thresholds every job has.
 
 On matrices that it was not tuned for, at 8 processes of a busy Xeon, the samples spent in moving fell by 29% for NAS CG A, and rose by 17% for a power-law graph, whose elements have few readers. So a board needs four readers for an element, and not two.
@@ -87,8 +87,9 @@ Reading in place loses because an owner wants an element or two of each cache li
 ## Not built, because of their bounds
 - **Faces read in place** would save one of two copies, and both are 6% of `latency` without saves.
 - **One meeting an iteration** gains 6% there *before* its price: `r` computed on ghosts, which is a fifth more cells, and a halo with corners that is two deep. [The design](stealing-chunks.md#not-built-one-meeting-an-iteration) would widen every shape's halo.
-  At 2,000 machines it gains nothing: `bench/whole_job` replays 6.34 ms with the halo awaited before the round or after it, since the sums' two hops take longer (10.33 at 10 Gb/s, and 4.40 on InfiniBand).
-- **More of the halo leaving early.** With all of it early, that replay changes by 0.01 ms at most. So it stays at [71%](faces-that-leave-early.md), where 75% was asked for. Both replays are from before heavy lines were lodged.
+  At 2,000 machines it gains nothing: `bench/whole_job` replays 5.21 ms with the halo awaited before the round or after it (6.69 at 10 Gb/s, and 4.32 on InfiniBand). The halo already travels beside the sums' two hops.
+- **More of the halo leaving early.** With *all* of it early, those replays take 5.02, 6.29 and 4.25 ms. It stays at [71%](faces-that-leave-early.md), where 75% was asked for; those four points would be worth about 0.5%.
+  The whole gain needs a tile's last plane to be swept first, which changes the order of its reductions.
 - **Idle workers add up for the slowest.** All of the owners' adding is 4%.
 
 ## Threads
@@ -108,4 +109,4 @@ A sixth of the work on one thread of 16 is more than enough to explain the third
 ## What to do next
 The slowest worker's kernel takes 1.3 times the mean, and even plain streaming has that spread. Only [stealing](stealing-chunks.md) can use that time, and it failed on the price of separate sums.
 Before any more of this, time `rays` on a host whose cores are its own: if the spread goes, the waiting was never Tessel's. What else is left is fewer bytes: fewer slots, and the format for pairs.
-[patches/slots-in-bricks.patch](patches/slots-in-bricks.patch) runs, but was not timed; the model promises 2 to 3%, and it changes bits.
+[patches/slots-in-bricks.patch](patches/slots-in-bricks.patch) runs, but was not timed; the model promises 2 to 3%, and it changes bits. At 2,000 machines, a last plane that leaves early is worth up to 4%.
