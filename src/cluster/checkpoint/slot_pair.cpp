@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <cstring>
 
@@ -57,14 +58,20 @@ bool SlotPair::has_another_writer() const {
   return now.serial_ >= serial_ && now.value_ != value_ && now.value_ != attempted_;
 }
 
-void SlotPair::write(std::string value) {
-  std::uint64_t serial = serial_ + 1;
-  Header header{.serial = serial, .bytes = std::uint32_t(value.size())};
+void SlotPair::put(const FileDescriptor& file, const std::string& value) {
+  Header header{.serial = serial_ + 1, .bytes = std::uint32_t(value.size())};
   header.hash = header.hash_of(value);
   std::string contents(reinterpret_cast<const char*>(&header), sizeof header);
   contents += value;
   contents.resize(whole_pages(contents.size()));
+  attempted_ = value;
+  file.write(contents);
+  file.sync();
+}
 
+void SlotPair::write(std::string value) {
+  const std::uint64_t serial = serial_ + 1;
+  written_[serial % 2] = {};
   FileDescriptor file = open_to_write(path(serial));
   struct stat status {};
   const bool has_room =
@@ -72,15 +79,30 @@ void SlotPair::write(std::string value) {
   if (file.size() == 0 && !has_room) {  // It has just been made.
     names_are_synced_ = false;
     // So the next value has its room, even if others fill the disk meanwhile.
-    ::fallocate(open_to_write(path(serial + 1)).get(), FALLOC_FL_KEEP_SIZE, 0, contents.size());
+    ::fallocate(open_to_write(path(serial + 1)).get(), FALLOC_FL_KEEP_SIZE, 0,
+                off_t(whole_pages(sizeof(Header) + value.size())));
   }
-  attempted_ = value;
-  file.write(contents);
-  file.sync();
+  put(file, value);
   if (!names_are_synced_) sync_directory(stem_.parent_path());
   names_are_synced_ = true;
+  written_[serial % 2] = std::move(file);
   serial_ = serial;
   value_ = std::move(value);
+}
+
+bool SlotPair::overwrite(std::string value) {
+  const std::uint64_t serial = serial_ + 1;
+  const FileDescriptor& file = written_[serial % 2];
+  struct stat named {};
+  struct stat held {};
+  if (!file || !names_are_synced_ || ::stat(path(serial).c_str(), &named) != 0 ||
+      ::fstat(file.get(), &held) != 0 || named.st_ino != held.st_ino ||
+      named.st_dev != held.st_dev || ::lseek(file.get(), 0, SEEK_SET) != 0)
+    return false;
+  put(file, value);
+  serial_ = serial;
+  value_ = std::move(value);
+  return true;
 }
 
 }  // namespace tessel::checkpoint

@@ -5,6 +5,8 @@
 #include <optional>
 #include <string>
 
+#include "base/file.h"
+
 namespace tessel::checkpoint {
 
 /// A small value kept in two files, `STEM.0` and `STEM.1`, which are overwritten in turn:
@@ -22,6 +24,9 @@ class SlotPair {
   const std::optional<std::string>& value() const { return value_; }
   /// Returns once it is synced. Throws a WorldError.
   void write(std::string value);
+  /// The same, in a tenth of the system calls, if the next file is still the one that it last wrote
+  /// under that name. Otherwise it does nothing, and returns false.
+  bool overwrite(std::string value);
   /// Whether the file with its value is gone, and no other writer's has taken its place.
   bool is_removed() const;
   /// Whether the files now hold a value, no older than this one's, that it did not write.
@@ -29,12 +34,14 @@ class SlotPair {
 
  private:
   std::string path(std::uint64_t serial) const;
+  void put(const FileDescriptor& file, const std::string& value);
 
   std::filesystem::path stem_;
   std::uint64_t serial_ = 0;
   std::optional<std::string> value_;
   std::optional<std::string> attempted_;  // A write that failed may still be there.
   bool names_are_synced_ = false;
+  FileDescriptor written_[2];
 };
 
 }  // namespace tessel::checkpoint

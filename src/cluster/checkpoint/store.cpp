@@ -91,7 +91,8 @@ void Store::write(const HardState& hard_state) {
 }
 
 void Store::commit(const CheckpointId& checkpoint) {
-  put(commits_, encoding::encode(checkpoint));
+  if (const std::string value = encoding::encode(checkpoint); !commits_.overwrite(value))
+    put(commits_, value);
   mend();  // A commit means nothing without the hard state.
 }
 

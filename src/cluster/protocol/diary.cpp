@@ -11,7 +11,13 @@ void Diary::once_synced(Action action) {
   write();
 }
 
+void Diary::once_synced_within_a_tick(Action action) {
+  waiting_.push_back(std::move(action));
+  if (!has_just_written_) write();
+}
+
 void Diary::tick() {
+  has_just_written_ = false;
   if (until_retry_ > 0) --until_retry_;
   write();
 }
@@ -21,6 +27,7 @@ void Diary::write() {
   if (busy_ || until_retry_ > 0 || (is_synced && waiting_.empty())) return;
   busy_ = true;
   if (is_synced) return release(std::exchange(waiting_, {}));
+  has_just_written_ = true;
   desk_.remember(
       latest_, [this, written = latest_, actions = std::exchange(waiting_, {})](std::string error) {
         trouble_ = std::move(error);

@@ -26,6 +26,9 @@ class Diary {
   /// Does it after all earlier actions, once the memory is synced as it is now. That may be at
   /// once.
   void once_synced(Action action);
+  /// The same, but it begins no write if one has begun since the last tick. A job may save hundreds
+  /// of times a second, and each write takes a core from its workers if they share the machine.
+  void once_synced_within_a_tick(Action action);
   void tick();
 
  private:
@@ -35,7 +38,7 @@ class Diary {
   Desk& desk_;
   Memory latest_, synced_;
   std::vector<Action> waiting_;  // For the next write.
-  bool busy_ = false;
+  bool busy_ = false, has_just_written_ = false;
   std::string trouble_;
   int until_retry_ = 0;
 };

@@ -308,9 +308,12 @@ void Watcher::tell_saved() {
 }
 
 void Watcher::tell(Event event) {
-  diary_.once_synced([this, event = std::move(event)] {
+  const bool can_wait = event.kind == Event::Kind::saved;
+  Diary::Action action = [this, event = std::move(event)] {
     if (!ending_ || ending_->stage != Ending::Stage::over) handlers_.on_event(event);
-  });
+  };
+  if (can_wait) return diary_.once_synced_within_a_tick(std::move(action));
+  diary_.once_synced(std::move(action));
 }
 
 /// For the client's own troubles, which rest on nothing.
