@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import re
+import shutil
 import signal
 import statistics
 import time
@@ -71,13 +72,16 @@ def file_calls(tessel: Tessel, inputs: Path, machines: int, workers: int, iterat
 def count_files(tessel: Tessel) -> dict[str, float]:
     inputs = yardstick.generate("grid", tessel.directory / "file-server" / "user" / "survey" / "inputs", [WIDTH])
     base, more_workers, more_machines = (file_calls(tessel, inputs, *shape, 2) for shape in ((2, 2), (2, 10), (10, 10)))
-    saving = file_calls(tessel, inputs, 2, 4, 99)
+    # A job's first save has no predictions, and would count a hundred times too much.
+    saving = file_calls(tessel, inputs, 2, 4, 199)
+    shutil.rmtree(tessel.directory / "4-on-2")
+    saving.subtract(file_calls(tessel, inputs, 2, 4, 49))
     counts = {
         "requests_of_a_starting_node": more_machines["requests_of_a_starting_node"],
         "input_readings": base["read_of_inputs"] / size_of(inputs),
         "output_readings": base["read_of_outputs"] / base["output_bytes"],
-        "saved_bytes_a_cell": (saving["scratch_bytes"] - base["scratch_bytes"]) / saving["saves"] / WIDTH**3,
-        "syncs_a_save": (saving["scratch_syncs"] - base["scratch_syncs"]) / saving["saves"] / 2,
+        "saved_bytes_a_cell": saving["scratch_bytes"] / saving["saves"] / WIDTH**3,
+        "syncs_a_save": saving["scratch_syncs"] / saving["saves"] / 2,
     }
     for place in "inputs", "outputs":
         name = f"requests_for_{place}"

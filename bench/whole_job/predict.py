@@ -43,7 +43,9 @@ class Assumed:
     memory_gb_s: float = 170
     link_gb_s: float = 3
     latency_us: float = 50
-    noise_ms: float = 1.5  # That a node takes from a worker, once a second, each node at its own time.
+    noise_ms: float = 0.4  # The most that a node's tick takes from a worker. Each node ticks at its own time.
+    look_ms: float = 1.5  # That all nodes take for their gauges, at each whole second of their clocks.
+    clock_spread_ms: float = 10
     disk_gb_s: float = 2
     sync_ms: float = 1
     files_gb_s: float = 50  # Of the shared file system, if a file is striped over all its servers.
@@ -63,7 +65,8 @@ class Assumed:
         return self.cells_a_machine * self.swept_bytes_a_cell / (1e9 * self.memory_gb_s)
 
     def replay(self, machines: list[Machine]) -> float:
-        return Replay(machines, self.sweep_s, 1e9 * self.link_gb_s, self.latency_us / 1e6, self.noise_ms / 1e3).seconds_an_iteration()
+        seconds = Replay(machines, self.sweep_s, 1e9 * self.link_gb_s, self.latency_us / 1e6, self.noise_ms / 1e3).seconds_an_iteration()
+        return seconds + self.look_ms / 1e3 * min(1, seconds + self.clock_spread_ms / 1e3)  # The share of iterations that meet a look.
 
 
 class Term(NamedTuple):
