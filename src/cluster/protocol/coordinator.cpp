@@ -110,7 +110,13 @@ void Coordinator::receive(const Peer& from, Message message) {
         // The sender may soon find its own coordinator dead, and know more than these disks do.
         arrivals_.refusals[from] = now_;
         clients_.detach(from);
-        if (leader() && leader()->is_holder(from)) accounts_.note_false_alarm();
+        if (leader() && leader()->is_holder(from)) {
+          accounts_.note_false_alarm();
+          // A successor has taken over while this one stood still, and tells of that failure
+          // itself.
+          const bool has_successor = !hint.coordinator.empty() && hint.coordinator != self_;
+          if (has_successor && leading() && job_.saves) prepare_anew();
+        }
         drop(from, "has left");
       },
       [&](auto&) {
