@@ -119,6 +119,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [What checkpoints cost](what-checkpoints-cost.md) | Mostly the second machine, not the saves. Scatters pack past the caches, and smooth fields shrink fourfold |
 | [What a hidden save costs](what-a-hidden-save-costs.md) | The largest tile's snapshot is most of it; six small changes were kept, and twelve were not |
 | [When to save](pacing-saves.md) | By a save's measured length and work, and by the time between failures |
+| [What a save still costs](the-floor-of-a-save.md) | An empty save costs two thirds of a small one, and the bytes are within a seventh of their floor |
 | [The steps of a save](the-steps-of-a-save.md) | A trace, six variants and five predictors; none gained |
 | [Two saves under way](two-saves-under-way.md) | No gain: a small save costs the workers their cores, and not a wait |
 | [Related arrays](related-arrays.md) | A stencil between saved arrays is fitted, and one of them is stored as differences: a sixth fewer bytes |
@@ -139,7 +140,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Rival epochs](rival-epochs.md) | A machine with an old disk could start a second set of workers. Its vote now waits for the machines within reach |
 | [The end of a job](the-end-of-a-job.md) | The machines agree that it is over before the user is told |
 | [Recovering only what was lost](recovery-in-proportion.md) | Copies are adopted where they lie; a recovery needs no more memory or scratch than the job |
-| [Checking data in memory](checking-memory.md) | What a loop does not change is hashed at each save, for under 0.5% of the main job's time |
+| [Checking data in memory](checking-memory.md) | Every save checks what was read since the last, and an array is checked before it is rebuilt |
 | [Keeping operators and inputs](kept-operators.md) | They are optional parts of a checkpoint, which either copy may lack, so the protocol is unchanged |
 | [What is left of a recovery](what-is-left-of-a-recovery.md) | Optional parts are fetched in the background, and spares' room is measured beforehand. Surviving workers are still not kept alive |
 | [Stragglers](stragglers.md) | Each machine is compared with the median one, and is swapped once it has cost as much as a restart. *Accounts have since replaced its rule* |

@@ -69,5 +69,5 @@ The worse ratios did not come back. That does not clear the new build: its whole
 Its first run of each five was also its slowest or nearly so, which would suit a check of the laws that is not yet cached for those parameters. That is a guess.
 
 ## What to measure next
-- Whole runs of `latency` with many more repeats, and with the hashes and the probes left out in turn.
+- Whole runs of `latency` [have been timed again](the-floor-of-a-save.md#has-latency-become-slower-since-030), and show no loss.
 - The textbook's spelling and the library's on one commit. `cgls` loses on `latency`, and no profile of it has been taken.
