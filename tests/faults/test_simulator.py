@@ -95,8 +95,8 @@ PLANTED = {
     ),
     "announcing before the client has synced": (
         "watcher.cpp",
-        "diary_.once_synced([this, event =",
-        "std::invoke([this, event =",
+        "if (can_wait) return diary_.once_synced_within_a_tick(std::move(action));",
+        "return action();",
         "announced before the client had synced",
     ),
     "voting before the client has synced": (
