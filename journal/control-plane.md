@@ -19,6 +19,8 @@ and the care of sick and silent machines. This page says how they fit. It was wr
 The tree is a short cut, and never the only way: a machine whose answer is missing from a bundle is asked directly, and a spare or newcomer always is.
 So a dead parent delays its subtree by one short wait, and is never taken for its children's death.
 
+[As built](relays.md), alarms go by the tree too, and a layer below the protocol does the bundling.
+
 ## Silence
 A machine's acquaintances probe it, and tell the coordinator when it has not answered for about half a second. Two that agree end the epoch; the coordinator's own heartbeats count as one.
 The coordinator is given up by its heirs in the same way. A machine that returns from being given up was a false alarm, and the patience of the whole job grows. The old 5 s remain as the last resort.

@@ -24,13 +24,28 @@ The last 0.17 and the 4% are headers and directories of the small files that wer
 ## Options not taken
 | | |
 |---|---|
-| Pass the descriptor from the first worker to the others | It would take the last 2.6 s of inputs. It needs a Unix socket between workers, who have only shared memory |
 | A process-wide cache inside `open_input` | It would cover HDF5 too, but a duplicate shares its position and its locks with whatever library gets it |
-| One writer a machine | The right thing at 2,000 machines (1.3 s), but no count on one host would show it, and on one machine it would pack and hash on one core |
 | Probe the draft from each machine's first worker only | Tried. A unit test hides the folder from workers of one machine, so each writer probes |
 
+## The second round
+Opens were still 6.6 s, and a dense input was read twice.
+
+| Change | Count before | After | Modelled gain |
+|---|--:|--:|--:|
+| Only rank 0 asks about each folder. A machine whose cached names give the same stamp has the same file; if any differs, all ask | 42 requests a machine | 11 | 1.2 s |
+| The first worker hands its descriptor round, over Unix sockets whose other ends it has checked | 2 a worker | 0 | 2.6 s |
+| Beyond 512 workers a file has one writer or reader for each machine | 64,000 writers | 2,000 | 2.2 s |
+| Chunks are hashed as they are read. On several machines, if tiles have short rows, a few workers read long runs and deal them out | `.npy` and HDF5 read 2.0 times | Under 1.2 | 3.2 s for a dense model of 160 GB, which the main job lacks |
+
+The hash is the same number as before, so stored jobs keep it. It is now of the bytes that were parsed. The third change cannot be counted on one host, so the model repeats its rule.
+
+- **A reading that fails** may have met a changed input, which is a refusal and no mistake. So the input is then hashed the old way, and read once more.
+- **A `?` reads only a header,** and would have forced the hash before the reading. It is now left to that, if only declarations and other readings come between. Before any other step the input is measured again and hashed.
+- **Our wrong guess** was that those two changes would do. The test still counted two readings, since a layout is settled between the `?` and the `input`; and an open for each worker, since each looked whether the file had checksums.
+
 ## What is left
-- A dense `.npy` or HDF5 input is still read twice, since its hash is needed before it is parsed, and its chunks do not follow the tiles. HDF5 is still opened by name, with a look at the path, by each worker.
+- On one machine, tiles with short rows still read the file twice, the second time from the cache. So do SEG-Y, Fortran's order, and HDF5 records and packed variables anywhere. Each reader of HDF5 opens it by name, with a look at the path.
+- Workers that share a descriptor share its read-ahead. What that costs on NFS or Lustre has not been measured, nor has the time of any of this.
 - An HDF5 output is hashed by rank 0 alone. A compressed `.npz`, which is SciPy's default, is inflated by each worker from its start.
 - **Stripes on Lustre have met only a mock.** An output of 1 GiB or more asks for a server for each 256 MiB, by the call that MPI-IO uses, whatever its folder's default. If that is refused, the file is made as before.
 - Small outputs now have one writer, so only large ones, or `TESSEL_LOW_THRESHOLDS`, put two machines in one page of NFS.

@@ -55,21 +55,43 @@ A log of every message showed the coordinator's work growing as it fell behind, 
 | A seeker queued two questions a second behind its call | It queues one |
 | Heartbeats were nearly all its work once most had joined, and a follower that had none for a second sent two reports a second unasked | Over 100 machines, and until the job first computes: a heartbeat every 0.9 s, and no such reports |
 
-## What is left, by size
-1. **Heartbeats of a running job** still go straight to each machine, 3.3 times a second. A heartbeat and its reply cost 60 to 80 us (estimated from the log), so half a core at 2,000. A coordinator at 1/32 of a core can start 250 machines, but could hardly run them.
-2. **Timed round trips.** At the beginning of an epoch the coordinator, as seat 0, got 260 pings a second from its 32 children, with three messages for each. That does not grow with the job, but is half of what 1/32 of a core can do. Seating the coordinator on a spare ends it, and its share of `Locate` too.
-3. **The keeper answers nobody until it has started every node,** which took 9 s of the held-back start. It should start them from another thread, and only the first few need call it: the rest can read `addresses/coordinator`.
-4. **A seeker whose call has gone through** still asks up to four times a second until it is answered: nine questions a machine in the held-back start.
-5. **Asio's TLS stream** clears four buffers of 17 KB for each connection, and reads a frame's header and its body in separate turns.
+## The second round
+Heartbeats and takeovers now [go by relays](relays.md). A start of 2,000 simulated machines on 32 cores was then run once, and took 20.9 s, against 27 for 0.3.0 and a target of 8. The files' dates gave its parts.
 
-### A design for the tree
-The cost is for each message, so bundles are enough; see [the shared design](control-plane.md).
-- A leading coordinator sends one `Heartbeat` to each child of the root, and straight to heirs, spares and newcomers. A member passes it on at once, as it does an `Order`.
-- A member sends its parent one bundle of `(seat, HeartbeatReply)` when all its children have answered, or at its next tick. `Coordinator::hear` takes each entry as now, so `Follower::silence` keeps its meaning.
-- A follower that is missing from a round gets the next heartbeat straight, and answers straight. That must happen before `ticks::overdue`, or a dead parent has all its children probed. `Follower::last_heartbeat` is the place to decide it.
-- A takeover is a handshake and six messages for each machine, and only the tree can spare the handshake. The heir would invite the old roster's first level, and each of those its children, with `Join` and `Promise` bundled on the way up.
-  But then the coordinator has no connection whose closing tells it of a killed machine. The parent must send that as an alarm, and `status` and `End` must go by the tree too. That is the large step, and it needs the simulator's partitions.
+| Seconds | Spent on | Change |
+|--:|---|---|
+| 10 | The keeper started the nodes one by one, and waited 5 ms for each to get a core | Up to 64 threads start them |
+| 3 | Joining and promising | A node of a large job calls the coordinator first, if there is one. That was already so in this run |
+| 7.5 | Workers starting | A late round trip made its node time 40 a second, each with three messages and the first with a handshake. So a slow start slowed itself. A large job now times none until its workers run |
+
+With the first change 600 machines started on 8 cores in 5.6 s, and with both in 4.9. The nodes' processor time fell from 46 ms a machine to 38, and the workers take 12.
+A second run of 2,000, at a load of about 100, started in **12.5 s, which misses the target.** Its nodes were all launched after 1.4 s. A takeover took 4.1 s, against 18 for 0.3.0.
+Held to 1/32 of a core, the coordinator and keeper started 250 machines in 12.7 s.
+**At 1/128 they had not started after 170 s,** where the work alone would take 50. So a start can still collapse, at a load like that of 32,000 machines on a whole core.
+We guess that followers give up a coordinator that is silent for 5 s, and join again. A patience that doubles each time, until the job first computes, should be tried first.
+
+**The job's directory was a term that nobody had counted.** Each node made some 45 requests to it at its start and 17 each second after that: 34,000 a second at 2,000 machines, or two thirds of the file server.
+Nodes that hear their coordinator now take turns, 32 a second in all. They also put off their own addresses, since a server makes one file at a time in a folder. The requests at the start are now in the model.
+
+What is left, by size: the handshake with each machine at a start; those requests, of which half open `keys/` and `addresses/` again and again; and each node's own 20 ms of loading libraries and reading the cores' topology.
 
 ## On separate machines
 **The question.** On one host 250 nodes starve one another, and a frozen process still acknowledges its packets. Do a start, a silent loss and a takeover stay quick when each node has a core and a kernel of its own,
 and when most of them are reached through [relays](relays.md)? The smallest cluster that shows it has several relays with full families: 250 machines of one core, for a few minutes.
+
+All 249 nodes were started at the same moment, with no shared directory: 242 had one worker each, on the program of `bench/many_machines.py`, and 7 were spares. A round trip took 2 ms or more, through tunnels on the same core.
+The runs went new, old, new, where the old build is 20388423, and the new one also keeps survivors' processes. Times are in seconds from the fault.
+
+| | Noticed: new, new, old | Resumed: new, new, old |
+|---|---|---|
+| The start | | 2.2, 1.5, 1.6 |
+| A machine behind a relay is frozen | 1.2, 1.4, 1.2 | 1.9, 2.2, 2.2 |
+| A relay is frozen | 1.4, 1.3, 1.4 | 2.3, 2.4, 2.5 |
+| A machine is killed | 0.04, 0.03, 0.02 | 0.8, 0.6, 0.9 |
+| The coordinator is killed | 0.1, 0.1, 0.3 | 0.9, 0.7, 1.4 |
+| Its successor is frozen | 1.7, 1.7, 2.0 | 2.4, 2.3, 2.9 |
+| A machine is cut off | Under 1.9, in the last run only | 1.0 later |
+
+**So the answer is yes, at this size, and it was yes before the relays too.** No machine was given up wrongly in any run. The coordinator's thread took 4.3 and 5.2% of a core, against 5.5%: with three saves a second, their orders are most of it.
+
+**What it showed besides:** each run named 6 to 9 stragglers in 85 s, and swapped two or three. The named had round trips of 10 to 35 ms. A node that shares its only core with a yielding worker and its tunnels may well be that slow, so we cannot say whether those were false.

@@ -57,3 +57,21 @@ With the files directly under the server's root, 0.3.0's opens come to 81 s and 
 
 **The disk decides now.** A save takes the fullest machine 208 ms, which holds an iteration to 8.3 ms however fast it computes: the 2.6 s that the earlier halo gained went straight into waiting for saves.
 So fewer bytes in a save come next, and only then the nodes' noise and the busiest station. For 60 s, with the other terms as they are, a save must take under 138 ms and an iteration under 5.5.
+
+## The second round
+The target of 60 s **is still missed.** The model now also counts the job's directory, `access` and renames, which adds 1.7 s to the start, and times the coordinator on 200 machines.
+
+| Term | Before | Now | Limit | What moved it |
+|---|--:|--:|--:|---|
+| Start | 3.7 | 4.8 | 1.0 | 3.1 as it was counted before. See [starting thousands](starting-thousands.md#the-second-round) |
+| Opens | 6.6 | 0.8 | 0 | [One open for each machine](one-client-a-machine.md#the-second-round) |
+| Reading | 1.3 | 1.2 | 1.0 | |
+| Iterations | 52.2 | 43.9 | 30.1 | The nodes take their gauges at the same moment, which is assumed and not counted; the stations' load |
+| Saves | 15.4 | 18.0 | 0 | 373 MB in 191 ms. All that the iteration gains comes back here |
+| Writing | 3.3 | 3.3 | 3.2 | |
+| **In all** | **82.5** | **72.2** | **35.4** | |
+
+The disk holds the iterations and saves together to 62 s. So 60 s needs a save of 150 ms or less, whatever else is done.
+
+**A trap.** The first command of a program reads the inputs a little more, presumably to try its reductions' laws. That made a further worker seem to save nine requests, and the opens came to -11 s. A first run is now thrown away.
+`scale_counts.py files` has the same bias.

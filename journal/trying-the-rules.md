@@ -76,12 +76,15 @@ Each find had status 0:
 An output also replaces a file that arrived after `exists` had missed it, as any output would.
 
 ## A job only moves forward, again
-A second model read the code and tried it for about 15 minutes by the clock, with campaigns running beside other work. 21bc8cf0 was tried too.
+A second model read the code and tried it from 04:55 to 05:21 by the clock. Of those 26 minutes about half went into other work, while the campaigns ran. 21bc8cf0 was tried too.
 
 | Tried | Found |
 |---|---|
 | 136 lives of seven programs (the main job, multigrid, a Metropolis chain, LSQR, L-BFGS over `each`, members that write, nested loops), on one machine and on two. Limits were raised in steps, under kills of everything, of a worker or of the submitter, stops, and changes of `-n` | Nothing: each log and file was that of a fresh run, and no file vanished |
 | 38 stories, each on one machine and on two: outputs, logs and inputs removed, edited or restored; projects moved and copied; bad and respelled values; options added; two commands at once | A change that comes with `--profile`, `--pieces` or `--no-fusion` replaced a job that had not saved, and gave 1100 on one machine against 200 on two. A failed job's change follows its last save, so it gave 1000 against 550. A third end did not name the first end's stray file |
+| 60 lives of nine commands each, with changes of a weight under kills and stops, inside long trips and `each` loops | Nothing: no line or file changed, and no trip saw two values |
+| After 743abe95, 41 stories in which two machines have saved and one has not | No value differs but after a failure. With `--no-fusion`, another `-n` or a changed input, two machines refuse where one begins a new job |
+| Five recoveries while the keeper was frozen, or the keys were open to others | Nothing, but for one `resumed` that was lost with its coordinator |
 | A restart point removed after a change | Nothing: the replay made the change at its place |
 | A keeper killed after a recovery, with machines that join by themselves | The next keeper has the same address, so it was told the old failure again, as a new one with no resumption. Events are now kept for a client's life, and not for its address |
 

@@ -71,6 +71,7 @@ def file_calls(tessel: Tessel, inputs: Path, machines: int, workers: int, iterat
 
 def count_files(tessel: Tessel) -> dict[str, float]:
     inputs = yardstick.generate("grid", tessel.directory / "file-server" / "user" / "survey" / "inputs", [WIDTH])
+    file_calls(tessel, inputs, 2, 3, 2)  # A program's first command reads the inputs more than later ones.
     base, more_workers, more_machines = (file_calls(tessel, inputs, *shape, 2) for shape in ((2, 2), (2, 10), (10, 10)))
     # A job's first save has no predictions, and would count a hundred times too much.
     saving = file_calls(tessel, inputs, 2, 4, 199)
