@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 
 #include "base/thresholds.h"
 #include "comm/collectives/setup.h"
@@ -22,6 +23,20 @@ constexpr std::int64_t kMostStateBytes = 256 << 10;
 bool names(const BandSweep& member, plan::ArrayId array) {
   return std::ranges::any_of(
       member.uses, [&](const BandSweep::Use& use) { return use.operand.access.array == array; });
+}
+
+/// The reductions along lines of the loop's sweeps before `first`, with their targets.
+std::map<plan::ReductionId, plan::ArrayId> earlier_lines(const plan::Plan& plan, plan::StepId first,
+                                                         std::uint32_t last) {
+  std::map<plan::ReductionId, plan::ArrayId> targets;
+  for (plan::StepId step = first; step.value-- > 0;) {
+    const auto* sweep = std::get_if<plan::Sweep>(&plan.steps[step].action);
+    if (sweep == nullptr) continue;
+    if (!sweep->band || step.value + sweep->band->steps_left != last) break;
+    if (const auto* lines = std::get_if<plan::Lines>(sweep->stages[0].actions.data()))
+      targets.emplace(lines->reduction, lines->target);
+  }
+  return targets;
 }
 
 }  // namespace
@@ -53,7 +68,13 @@ BandPlan::BandPlan(Worker& worker, plan::StepId first) : worker_(worker) {
   const auto& steps = worker.plan.steps;
   const std::uint32_t last =
       first.value + std::get<plan::Sweep>(steps[first].action).band->steps_left;
+  // An earlier sweep may have run by itself, and then its results exist only after their Deliver.
+  const auto earlier = earlier_lines(worker.plan, first, last);
+  std::vector<plan::ArrayId> undelivered;
   for (plan::StepId step = first; step.value <= last; ++step.value) {
+    if (const auto* deliver = std::get_if<plan::Deliver>(&steps[step].action))
+      for (const plan::ReductionId reduction : deliver->reductions)
+        if (earlier.contains(reduction)) undelivered.push_back(earlier.at(reduction));
     const auto* sweep = std::get_if<plan::Sweep>(&steps[step].action);
     if (sweep == nullptr) continue;
     const auto* lines = std::get_if<plan::Lines>(sweep->stages[0].actions.data());
@@ -62,6 +83,9 @@ BandPlan::BandPlan(Worker& worker, plan::StepId first) : worker_(worker) {
     placers_.push_back(lines ? std::make_unique<LineSweeper>(worker, *sweep, *lines) : nullptr);
     if (lines != nullptr && !lines->scan)
       member.uses.push_back({{.access = results_of(*lines, sweep->rank), .writes = true}, true});
+    if (most_ + 1 == sweeps_.size() &&
+        std::ranges::none_of(undelivered, [&](plan::ArrayId id) { return names(member, id); }))
+      ++most_;
   }
   const std::set<plan::ArrayId> shared = arrays_of(sweeps_.size()).shared;
   for (BandSweep& member : sweeps_)
@@ -170,7 +194,7 @@ bool BandPlan::update() {
   std::size_t placed = 0;
   std::int64_t most_positions = 0;
   bool has_changed = false;
-  for (; placed < sweeps_.size() && find_place(placed, latest); ++placed) {
+  for (; placed < most_ && find_place(placed, latest); ++placed) {
     most_positions = std::max(most_positions, latest.region.size());
     if (latest == sweeps_[placed].place) continue;
     sweeps_[placed].place = latest;

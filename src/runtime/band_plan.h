@@ -81,6 +81,7 @@ class BandPlan {
   std::set<plan::Slot> slots_;  // Of all the ints in regions and subscripts that matter.
   std::set<plan::ArrayId> names_;
   std::vector<std::int64_t> signs_, old_signs_;
+  std::size_t most_ = 0;  // That could run together under any layouts.
   std::size_t placed_ = 0, count_ = 0;
 };
 

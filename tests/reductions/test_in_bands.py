@@ -36,3 +36,20 @@ print sum(r)
         sizes = [f"--set={setting}" for setting in ("n=100", "m=30", f"a={a}", f"b={b}")]
         errors = {tessel("run", program, *sizes, "-n", 2, *more, env=LOW, status=1).stderr for more in ([], ["--no-fusion"], ["--threads", 2])}
         assert len(errors) == 1 and f"program.tsl:{line}:" in errors.pop()
+
+
+def test_later_sweeps_wait_for_the_results_of_one_that_ran_by_itself(tessel):
+    """Tiles cut the rows, so the loop can begin only at the second reduction."""
+    program = tessel.write("""region R = [0..5]; region C = [0..13]
+var a: [R, C] int
+[i in R, j in C] a = random_int(0, (i, j), 20)
+iterate step in 0..3 {
+  var s, u: [R, C] int border 0; var l: [R] int
+  [i in R, j in C] s = scan sum[j](a[i, j] % 7)
+  [i in R] l = sum[j in C where s[i, j - 1] % 3 != 0](a[i, j]) % 41
+  [i in R, j in C] u = scan sum[i](s[i, j] % 7)
+  [i in R, j in C] a = (u[i, j] - sum[j](u[i, 11] + 0 * a[i, j]) + max(l[i], s[i, 2])) % 23
+}
+print a
+""")
+    assert tessel("run", program, "-n", 3, env=LOW).stdout == tessel("run", program, "--interpret").stdout
