@@ -159,9 +159,9 @@ def test_a_crash_after_a_flip_does_not_resume_from_the_damage(tessel):
 
 
 def test_lines_that_a_replay_contradicts_are_named(tessel):
-    """The workers are lost before they can check."""
+    """One worker is lost before it can check, and the other then waits for it in the last step."""
     more = 'print "{sum(m)}"\n assert linger(k, when + 1) == 0\n assert crash(k, when + 1) == 0'
-    trial = Trial(tessel, loop(more=more, steps=3), "--set", "when=1")
+    trial = Trial(tessel, loop(more=more, steps=4), "--set", "when=1")
     tessel.write("", "crashes")
     job = tessel.start(*trial.command, "--output", "out", *MACHINES)
     wait_until(lambda: job.stdout.count("\n") == 3, "the wrong lines")
