@@ -45,8 +45,7 @@ def count_recovery(tessel: Tessel) -> dict[str, float]:
     saves = wait_until(lambda: len(since := job.events("saved")[earlier:]) > 4 and since)
     struck = time.time()
     os.killpg(victim["pid"], signal.SIGKILL)
-    # On a busy host a machine may have been swapped before.
-    resumed, failed = (wait_until(lambda name=name: [one for one in job.events(name) if one["time"] > struck])[0] for name in ("resumed", "failed"))
+    resumed, failed = (wait_until(lambda kind=kind: [one for one in job.events(kind) if one["time"] > struck])[0] for kind in ("resumed", "failed"))
     first = wait_until(lambda: [mark for mark in job.marks() if mark.what == "step" and mark.time > resumed["time"]])[0]
     a_save = sum(node.results("pwritev", saves[0]["time"], saves[-1]["time"])) / (len(saves) - 1)
     counts = {"saves_to_a_spare": max(sum(spare.results("pwritev", struck, resumed["time"])) for spare in spares) / a_save,
