@@ -52,8 +52,9 @@ class Assumed:
     requests_a_s: float = 50_000
     launch_s: float = 1  # Until the launcher has started the nodes.
     restart_s: float = 0.3  # For a machine to start its workers, and for those to connect.
+    recall_s: float = 0.1  # For workers that stand by to be called, and to seal and plan again: journal/survivors-keep-their-processes.md.
     handling_us: float = 50  # Of one message, by the process that gets it.
-    loaded_gb_s: float = 0.65  # By one worker, from a checkpoint: journal/survivors-keep-their-processes.md.
+    loaded_gb_s: float = 0.65  # By one worker, from a checkpoint: likewise.
     placed_nonzeros_a_s: float = 1e7  # By one worker: docs/scaling.md.
     histogram_ms: float = 6
 
@@ -132,7 +133,7 @@ class Model:
         loading_s = (copies / 2 + operator) / (1e9 * site.workers * site.loaded_gb_s)
         return [
             Term("noticing", counts["silence_s"], 0.3, "as timed here"),
-            Term("regrouping", site.restart_s + site.machines * counts["recovery_s_a_machine"], site.restart_s,
+            Term("regrouping", site.recall_s + site.machines * counts["recovery_s_a_machine"], site.recall_s,
                  f"{1e3 * counts['recovery_s_a_machine']:.2f} ms of the coordinator for each machine"),
             Term("waiting", hops * (site.latency_us + site.handling_us) / 1e6 + counts["syncs_a_recovery"] * site.sync_ms / 1e3, 0,
                  f"{hops:.0f} hops and {counts['syncs_a_recovery']:.0f} syncs"),
