@@ -38,6 +38,7 @@ Cores::Cores(const plan::Sweep& sweep, std::span<const plan::ArrayId> arrays,
     std::ranges::transform(skew.ahead, ahead.below.begin(), std::negate{});
     widen(swept, ahead);
     widen(reach_, swept, shifts_of(operand));
+    echoes_ |= skew.at_edges;  // Another array's border may have put seams there.
     if (skew.has_seam())
       widen(seen_from_tiles, {skew.seam_below, skew.seam_above}, mirrored(shifts_of(operand)));
   }

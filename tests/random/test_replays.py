@@ -17,6 +17,13 @@ SHAPES = [(14, 150, 130), (23, 40, 70), (70, 9, 23), (90, 150), (31, 2500)]
 SEEDS = range(int(os.environ.get("TESSEL_REPLAYS", 16)))
 
 
+@pytest.fixture(autouse=True)
+def as_large(monkeypatch):
+    """Arrays must then be declared `dense`, since those that may be sparse get no windows."""
+    monkeypatch.setenv("TESSEL_CXX", str(Path(__file__).with_name("quick-g++")))
+    monkeypatch.setenv("TESSEL_LOW_THRESHOLDS", "1")
+
+
 class Pipeline:
     def __init__(self, seed):
         self.random = random.Random(seed)
@@ -40,7 +47,7 @@ class Pipeline:
                 f"[c in Grid] r -= alpha * (sum[i in Rays](A[i, c] * u[i]) + {self.near('p')})",
                 "[i in Rays] v = sum[c in Grid](A[i, c] * r[c])",
             ]
-        temporary = [f"var q: [Grid] f64 border {self.pick(0, 2, 'wrap', 'reflect', 'clamp')}"]
+        temporary = [f"var q: dense [Grid] f64 border {self.pick(0, 2, 'wrap', 'reflect', 'clamp')}"]
         return self.pick(
             ["[Grid] p = r + beta * p", f"[Grid] r -= alpha * {self.near('p')}"],
             [f"[Grid] p += alpha * {self.near('r')}", f"[Grid] r += beta * {self.near('p')} * fixed"],
@@ -63,8 +70,8 @@ class Pipeline:
         sums = self.random.sample(["r * r", "p * r", f"r * {self.near('r')}", f"x + {self.near('p')}"], self.pick(1, 2))
         return "\n".join([
             f"region Grid = [{', '.join(f'0..{n}' for n in self.shape)}]",
-            f"var p, r: [Grid] f64 border {self.pick(0, 0.5, *['wrap', 'reflect'] * (not self.has_product))}",
-            "var x, fixed: [Grid] f64 border 1",
+            f"var p, r: dense [Grid] f64 border {self.pick(0, 0.5, *['wrap', 'reflect'] * (not self.has_product))}",
+            "var x, fixed: dense [Grid] f64 border 1",
             *["region Rays = [0..?]", "input A: [Rays, Grid] f64", "var u, v: [Rays] f64 = 1"] * self.has_product,
             "[c in Grid] { p = random(1, c); r = random(2, c); fixed = random(3, c) }",
             "var (alpha, beta, seen) = (0.1, 0.2, 0.0)",
@@ -89,8 +96,6 @@ def outcome(tessel, program, *options):
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_no_bit_depends_on_the_depth(tessel, monkeypatch, seed):
-    monkeypatch.setenv("TESSEL_CXX", str(Path(__file__).with_name("quick-g++")))
-    monkeypatch.setenv("TESSEL_LOW_THRESHOLDS", "1")
     pipeline = Pipeline(seed)
     program, tiles = tessel.write(pipeline.text()), pipeline.pick(1, 2, 4, 6)
     cells, picks = int(np.prod(pipeline.shape)), np.random.default_rng(seed)
@@ -111,13 +116,11 @@ def test_many_of_those_loops_have_windows_and_replays(tessel):
 
 @pytest.mark.parametrize("depth", [2, 3])
 def test_a_save_holds_what_dry_trips_have_left_unstored(tessel, monkeypatch, depth):
-    monkeypatch.setenv("TESSEL_CXX", str(Path(__file__).with_name("quick-g++")))
-    monkeypatch.setenv("TESSEL_LOW_THRESHOLDS", "1")
     monkeypatch.setenv("TESSEL_REPLAY", str(depth))
     program = tessel.write("""
         param trips: int
         region Grid = [0..23, 0..40, 0..70]
-        var p, r: [Grid] int border 0
+        var p, r: dense [Grid] int border 0
         [c in Grid] r = flatten(c, Grid)
         var alpha = 1
         iterate k in 0..trips {
@@ -134,3 +137,20 @@ def test_a_save_holds_what_dry_trips_have_left_unstored(tessel, monkeypatch, dep
             assert files_in(tessel.directory / f"killed{trips}") == files_in(tessel.directory / "calm")
             return
     pytest.fail("the job always ended before it could be interrupted")
+
+
+def test_a_window_has_a_shell_where_another_arrays_border_makes_seams(tessel):
+    program = tessel.write("""
+        region Grid = [0..18, 0..3]
+        var a, b: dense [Grid] f64 border clamp
+        [c in Grid] b = random(0, c)
+        iterate k in 0..3 {
+          a += b@(1, 0)
+          var q: dense [Grid] f64 border 3
+          q = b + a@(-2, 2) + a@(-1, 0)
+          b += q@(0, -1)
+        }
+        output b""")
+    assert "`q` passes between stages" in tessel("explain", program).stdout
+    options = ["-n", 1, "--tiles", 4]
+    assert outcome(tessel, program, *options) == outcome(tessel, program, *options, "--no-fusion")
