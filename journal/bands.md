@@ -42,10 +42,12 @@ Processor time on one process, at an eighth of the size, over one thread of the 
 ## What failed, and wrong guesses
 - **Deleting `lower/sibling_statements`.** Bands serve any number of reductions, but seven loops over the L2 cache are slower than four: `heat_budget` took 1.3 times as long small, and 1.14 large. It stays; [the patch](patches/no-sibling-statements.patch) deletes it.
 - **`lower/inner_reductions` stays too, untried.** It promises that the inner results are never stored. Bands give that up with threads, sparse operands, a step that may not end, or `--no-fusion`.
+- **A loop that began at a later member gave wrong answers.** It read an earlier reduction's results before their `Deliver`, if that reduction had run by itself. Another's generator found it; `test_bands.py` had not. What the compiler proves of the whole loop need not hold for its tail.
 - An earlier entry found long scans three times slower side by side. That was the strided stores, and transposes have none.
 - The design said that a line which consumes a scan must lose its lanes. It need not: the scan's results lie in the band, and a vector loop takes them for a fraction of a cycle each.
 - Finding every member's place on each trip took a tenth of a short trip. A list of the few ints that it rests on is now compared first.
 - Timing on eight processes failed on this host: the twins took up to twenty times their usual time. **There is no figure for `versus.py -n 8` after these changes.**
+- A start now lexes each library file once, and loads the machine's topology beside the compiler. The gain was not measured.
 
 ## For the next owner
 1. Time the twenty-one programs and `--summaries` on a quiet machine.
