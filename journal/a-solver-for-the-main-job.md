@@ -19,7 +19,10 @@ Its two loops have the example's rounds and passes, and a test holds them to tha
 - The record had the step's length in place of r.r before it. The checker wants that number to the bit.
 - With `tolerance = 0` on a matrix of rank 3, steps that followed rounding left 6e-9 in the null space, where the best residual cannot see it. A leg now ends at eight roundings of |A' W b|.
 
-**Not built.** A preconditioner; and one reading of A in `lsqr` and `lsmr` where they do not have it.
+**Not built.** A preconditioner.
+
+**`lsqr` and `lsmr`** read a matrix once a step if it is placed by columns, since one pass takes A'u and feeds A v. One that is placed by rows needs A v and then A'u in the same step, so they now keep A'u for the next step if A has at least half as many rows as columns.
+No bit changes, but the solver's loop is compiled twice. On `rays` at 32 processes a step of `lsqr` takes 4.1 ms (3.7-4.6) for 6.4 (6.05-7.0), in six alternating runs: **0.64**. `lsmr` was not timed.
 
 ## Measured
 Tessel's time over MPI's, as the median (range) of three runs of 800 iterations, with every answer checked. [The main job after 0.3.0](the-main-job-after-0.3.0.md) has the method and each run.
@@ -31,3 +34,6 @@ Tessel's time over MPI's, as the median (range) of three runs of 800 iterations,
 
 **The target, 0.8 or less in every shape, is missed.** Only `grid` meets it, and one of its three runs does not. `cgls` gains on the two shapes where the textbook was slow, and loses on the other two; each of its medians is outside the textbook's range. The mean is no better.
 The rows differ in commit as well as in program, and the example's own ratio on `latency` and `skew` got worse between those commits. So the loss on `latency` (0.69 to 0.81 s, against 0.46 to 0.50) may not all be the solver's.
+
+**Why it lost on `latency`.** Most of it was not the solver. Each of those runs had new parameters, so it [tried its reductions' laws](laws-by-default.md) again, for about 0.15 s of its 0.7; 0.3.0 had no such check. That verdict is now kept by the values that the steps read,
+and a start with new parameters takes 0.06 to 0.09 s of processor time, for about 0.2. The solver itself has the example's passes and rounds. It costs 0.03 s more to check, about a dozen more rounds in each pass, and a seam on both sides for its whole stencil; on one process it took 1.2 of the example's time.

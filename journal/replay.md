@@ -16,7 +16,7 @@ One mechanism serves both. A sweep may run on a **window** of an array, a ring o
 | Where it lives | Unroll the loop in the compiler, as the prototype does by hand; or in the runtime | A frame can be copied, so no variable is renamed, and no checkpoint holds anything new. The compiler only names the arrays, and emits each stage's stores once more |
 | Halos and seams | Log the ghosts of each level, and send faces from the windows; or store the shells | With shells, halos, seams and early faces are unchanged, and each worker may choose its own depth. It costs a tenth of the stores on a tile of 64 x 32 x 256 |
 | Strips | Carry half-done rows to the next strip; or give each strip a shell | One rule for strips and tiles |
-| Old values | Copy them into the window; or give kernels two views of one array | The copy changes no kernel. It is 8% of the samples at depth 2, and the first thing to remove |
+| Old values | Copy them into the window; or give kernels two views of one array | The copy changes no kernel. It takes back two thirds of what the kernels gain (below), and is the first thing to remove |
 | Who else needs the arrays | The compiler inserts steps; or the executor asks before each step | A step of a kind that it does not know makes the sweep catch up, so a later feature is safe by default |
 | The depth | A rule from sizes; or the clock | It wins at 32 processes and loses at 8 (below), which no size shows. No bit depends on it |
 
@@ -53,6 +53,28 @@ and the kernel adds each element to a total that is finite unless one is not. Th
 | `latency`, one | 0.58 (0.56-0.58) | 0.84 (0.84-0.88) | 0.73 (0.73-0.74) | **0.87** |
 
 **On one process both shapes still lose to MPI,** by 1.16 and 1.25.
+
+## Where an iteration goes now
+Seconds of `perf` samples over 32 processes, for 200 iterations of `grid` on one machine; one run each.
+
+| | Kernels | Copying | Zeroing the product's column | Waiting in the endpoint |
+|---|---|---|---|---|
+| Depth 1 | 35.0 | 1.5 | 1.0 | 12.7 |
+| Depth 2 | 28.1 | 6.0 | 1.1 | 11.7 |
+
+With checkpoints and two machines, at e0488497, which holds others' work too: Tessel's seconds over MPI's by `versus.py --outer 4 --checkpoints --repeats 1`, on three seeds, with every answer checked. The first round's host was disturbed.
+
+| | Runs | Median | Target |
+|---|---|---|---|
+| The example, `grid` | 10.19 / 13.77, 9.34 / 13.64, 9.15 / 14.95 | 0.68 | 0.62 |
+| The textbook, `grid` | 15.12 / 13.86, 13.54 / 12.96, 13.74 / 12.91 | 1.06 | 0.95 |
+| The textbook, `skew` | 4.76 / 4.19, 5.26 / 4.89, 4.67 / 4.46 | 1.08 | 0.95 |
+
+**All three miss.** On `skew` the textbook sends two factors for each ray. A second copy of the matrix, with `w` in it, would spare that and lose the caches that the two products share; it was not tried.
+
+## The first tests tested nothing
+`tests/random/test_replays.py` passed on 70 seeds, and went on passing with the nesting of cores removed. At low thresholds its arrays counted as possibly sparse, which bars windows and replays, while the test that counted them ran without those thresholds.
+Meanwhile an independent generator found a wrong answer: a seam at the region's edge, which another array's border had put there, read a core that was never stored. Plant a bug before believing a new test.
 
 ## What gained nothing, and wrong guesses
 - *The textbook's `q` is stored.* It has not been since [the first fusion](fusion.md). Its three passes move 72 bytes a cell, and no replay helps: leaving `p` or `r` unstored in one pass makes another read both. Alternating gives 68.
