@@ -37,3 +37,19 @@ def test_a_nonzero_travels_once_even_among_many_machines(tessel):
 def test_memory_peaks_at_little_over_twice_the_file(tessel, cells):
     finished, size = place(tessel, 100_000, cells, "-n", 2)
     assert 2 * finished["peak_memory_bytes"] < 2.6 * size
+
+
+def test_an_input_over_a_replicated_side_reaches_every_worker(tessel):
+    matrix = sparse.random(300, 20_000, 0.01, "csr", random_state=1, data_rvs=np.ones)
+    times = np.arange(300.0)
+    sparse.save_npz(tessel.directory / "A.npz", matrix)
+    np.save(tessel.directory / "t.npy", times)
+    program = tessel.write("""region Rays = [0..?]
+        region Cells = [0..?]
+        input A: [Rays, Cells] f64
+        input t: [Rays] f64
+        var r: [Cells] f64
+        [c in Cells] r = sum[i in Rays](A[i, c] * t[i])
+        output r""")
+    tessel("run", program, "-n", 3, "--tiles", 5, "--simulate-machines", 2)
+    np.testing.assert_array_equal(np.load(tessel.directory / "r.npy"), times @ matrix)

@@ -14,6 +14,7 @@
 #include "comm/transport/message_reader.h"
 #include "data/dense/file_order.h"
 #include "data/dense/output.h"
+#include "data/dense/transfer.h"
 
 namespace tessel::dense {
 namespace {
@@ -65,6 +66,7 @@ std::optional<files::Intake> read_in_runs(collectives::Team& team, const files::
   together(team, [&] {
     if (failure) std::rethrow_exception(failure);
   });
+  replicate(team, array);
   return team.rank() == 0 ? reader->intake() : files::Intake{};
 }
 
