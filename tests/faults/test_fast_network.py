@@ -30,6 +30,7 @@ class Site:
     def start(self, *options, spares=0):
         self.submit(*options, spares=spares)
         self.run.wait_for_event(self.events, "saved", lambda event: event["iteration"] > 100)
+        wait_until(lambda: "running on" in self.run.stderr, "the command to show the start")  # It follows the events' file.
 
     def submit(self, *options, spares=0):
         hub = self.spaces.enter(self.spaces.hub)
