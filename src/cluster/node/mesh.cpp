@@ -8,7 +8,7 @@
 namespace tessel::node {
 namespace {
 
-constexpr std::size_t kAddressesPerLook = 8, kLargeJob = 32;
+constexpr std::size_t kAddressesPerLook = 8, kLargeJob = 32, kMostBetweenQuestions = 64;
 
 /// If each node of a large job kept calling others at random, the calls would grow with the square
 /// of their number. So it calls the client and the coordinator, and one stranger whenever the
@@ -68,6 +68,10 @@ void Mesh::send(const protocol::Peer& to, protocol::Message message) {
   const auto found = lines_.find(to);
   if (found == lines_.end()) return later([this, to] { lose(to); });
   Line& line = found->second;
+  // Otherwise a busy peer would fall further behind for every second that it is behind.
+  if (was_large_ && protocol::is<protocol::FindCoordinator>(message) &&
+      !std::has_single_bit(++line.questions) && line.questions % kMostBetweenQuestions != 0)
+    return;
   std::string frame = protocol::encode(message);
   if (!line.waiting) return line.links.front()->send(frame);
   // A seeker asks twice a second, and a busy peer would have to answer each of those in the end.
@@ -183,6 +187,7 @@ void Mesh::listen_to(net::Connection& connection, const protocol::Peer& peer) {
                            std::optional<protocol::Message> message = protocol::decode(frame);
                            if (!message) return lose(peer);
                            lines_.at(peer).has_spoken = true;
+                           lines_.at(peer).questions = 0;
                            handlers_.on_message(protocol::Peer(peer), std::move(*message));
                          },
                      .on_close =

@@ -62,6 +62,7 @@ class Mesh final : public protocol::Messenger {
     /// The frames that wait for this end's own call to go through, until it has.
     std::optional<std::vector<std::string>> waiting;
     bool has_spoken = false;
+    unsigned questions = 0;  // For the coordinator, since the peer last spoke.
     /// Which ends have sent their last frames. Later ones are `waiting`.
     enum class Parted : std::uint8_t { neither, this_end, both } parted = Parted::neither;
   };

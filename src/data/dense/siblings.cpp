@@ -1,5 +1,6 @@
 #include "data/dense/siblings.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -44,12 +45,12 @@ Siblings::Siblings(collectives::Team& team) : team_(team) {
   fmt::format_to(place.sun_path + 1, "tessel-{}-{}", name, team.endpoint().machine());
   const auto* address = reinterpret_cast<const sockaddr*>(&place);
   const bool is_first = team.endpoint().seat() == 0;
-  FileDescriptor own(socket(AF_UNIX, SOCK_SEQPACKET | kFlags, 0));
+  const FileDescriptor own(socket(AF_UNIX, SOCK_SEQPACKET | kFlags, 0));
   const bool listens =
       is_first && bind(own.get(), address, sizeof place) == 0 && listen(own.get(), SOMAXCONN) == 0;
   collectives::barrier(team);
   if (!is_first && connect(own.get(), address, sizeof place) == 0 && is_own_user(own))
-    sockets_.push_back(std::move(own));
+    sockets_.emplace_back(fcntl(own.get(), F_DUPFD_CLOEXEC, 0));
   collectives::barrier(team);
   if (!listens) return;
   while (FileDescriptor caller{accept4(own.get(), nullptr, nullptr, kFlags)})
