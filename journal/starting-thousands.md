@@ -68,7 +68,8 @@ With the first change 600 machines started on 8 cores in 5.6 s, and with both in
 A second run of 2,000, at a load of about 100, started in **12.5 s, which misses the target.** Its nodes were all launched after 1.4 s. A takeover took 4.1 s, against 18 for 0.3.0.
 Held to 1/32 of a core, the coordinator and keeper started 250 machines in 12.7 s.
 **At 1/128 they had not started after 170 s,** where the work alone would take 50. So a start can still collapse, at a load like that of 32,000 machines on a whole core.
-We guess that followers give up a coordinator that is silent for 5 s, and join again. A patience that doubles each time, until the job first computes, should be tried first.
+Seekers that were in but unanswered asked again up to four times a second, which alone was more than that share could read. They now double their pauses, and all had promised after 40 s, where 225 had after 56.
+But then followers gave up coordinators for their 5 s of silence, and a start was not seen in the 104 s that we watched. A patience that doubles each time, also the client's, should be tried next.
 
 **The job's directory was a term that nobody had counted.** Each node made some 45 requests to it at its start and 17 each second after that: 34,000 a second at 2,000 machines, or two thirds of the file server.
 Nodes that hear their coordinator now take turns, 32 a second in all. They also put off their own addresses, since a server makes one file at a time in a folder. The requests at the start are now in the model.

@@ -125,6 +125,7 @@ void Machine::obey(Message message) {
       [&](const End& end) {
         member_.leave();
         ended_ = end.outcome;
+        lingering_ = relays_.relays_for(followed_.coordinator) ? ticks::second : 0;
       },
       [](const auto&) {});
 }
@@ -152,7 +153,16 @@ void Machine::take_hint(const Peer& from, const Redirect& hint) {
   if (hinted_.insert(other).second) world_.messenger.send(other, FindCoordinator{});
 }
 
+const std::optional<Outcome>& Machine::ended() const {
+  static const std::optional<Outcome> kNotYet;
+  return lingering_ > 0 ? kNotYet : ended_;
+}
+
 void Machine::lost(const Peer& peer) {
+  if (lingering_ > 0 && peer != followed_.coordinator) {
+    relays_.lost(peer);
+    if (!relays_.relays_for(followed_.coordinator)) lingering_ = 0;
+  }
   if (ended_) return;
   const Relays::Batch batch(relays_);
   relays_.lost(peer);
@@ -225,6 +235,7 @@ void Machine::note_sleep() {
 }
 
 void Machine::tick() {
+  if (lingering_ > 0) --lingering_;
   if (ended_) return;
   const Relays::Batch batch(relays_);
   relays_.tick();

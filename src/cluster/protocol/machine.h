@@ -36,7 +36,7 @@ class Machine {
 
   Member& member() { return member_; }
   /// Once this is set, the node should flush its messages and exit.
-  const std::optional<Outcome>& ended() const { return ended_; }
+  const std::optional<Outcome>& ended() const;
   /// If it has ended so, the node should keep this for its machine's next.
   std::optional<UnheardStop> unheard_stop() const;
   /// It coordinates, and an epoch is at work.
@@ -97,6 +97,9 @@ class Machine {
       until_candidacy_ = 0;  // Its place in the line of succession, and the ticks to wait.
   bool stopping_ = false;
   int since_notice_ = 0;
+  /// A relay that exits may lose the `End` that it has just passed on. So it waits for the others
+  /// to go first, for at most so many more ticks.
+  int lingering_ = 0;
 };
 
 }  // namespace tessel::protocol

@@ -48,6 +48,11 @@ class Relays final : public Messenger {
   void send(const Peer& to, Message message) override;
   std::vector<Peer> look_up() override { return wire_.look_up(); }
 
+  /// Whether it passes on that peer's messages to others that are not yet lost.
+  bool relays_for(const Peer& peer) const {
+    return correspondents_.contains(peer) && !correspondents_.at(peer).empty();
+  }
+
   // From the wire.
   void receive(const Peer& from, Message message);
   void lost(const Peer& peer);

@@ -91,6 +91,9 @@ void Network::send(Process& from, const Peer& to, Message message) {
   Ends ends{number_of(from.peer()), number_of(to)};
   Link& link = links_[ends];
   link.is_open = true;
+  // A new connection tells each end of the other's death, as the one that was hung up did.
+  if (const auto back = links_.find({ends.second, ends.first}); back != links_.end())
+    back->second.is_open = true;
   link.queue.emplace_back(clock_.now(), std::move(message));
   if (std::exchange(link.pumping, true)) return;
   clock_.after(to == from.peer() ? 0us : clock_.about(latency_), [this, ends] { pump(ends); });

@@ -119,6 +119,21 @@ TEST(Relays, TheCoordinatorOfALargeJobWorksOnlyIfNoOtherSpareIsLeft) {
   }
 }
 
+TEST(Relays, ARelayLeavesAfterItsMachines) {
+  Rehearsal job(100, 1);
+  ASSERT_TRUE(job.await(Kind::saved));
+  job.run_for(2s);
+  Node& relay = *job.cluster.hosts[job.cluster.holders()[1]].node;
+  Node& behind = *job.cluster.hosts[job.cluster.holders()[70]].node;
+  job.cluster.on_dismissal = [&](int) { behind.freeze(); };
+  job.cluster.client->watcher.stop();
+  while (job.cluster.on_dismissal) job.clock.step();
+  job.run_for(50ms);
+  EXPECT_FALSE(relay.machine.ended());
+  behind.thaw();
+  EXPECT_TRUE(behind.machine.ended());
+}
+
 TEST(Relays, ARelayThatIsLostTakesNoOtherMachineWithIt) {
   for (const bool is_silent : {false, true}) {
     for (const int seat : {2, 200}) {  // A relay, and a machine behind one.
