@@ -42,6 +42,8 @@ The hash is the same number as before, so stored jobs keep it. It is now of the 
 - **A reading that fails** may have met a changed input, which is a refusal and no mistake. So the input is then hashed the old way, and read once more.
 - **A `?` reads only a header,** and would have forced the hash before the reading. It is now left to that, if only declarations and other readings come between. Before any other step the input is measured again and hashed.
 - **Our wrong guess** was that those two changes would do. The test still counted two readings, since a layout is settled between the `?` and the `input`; and an open for each worker, since each looked whether the file had checksums.
+- **It landed with a wrong answer, and stayed so for 40 minutes.** Dealing out filled only tile 0 of a replicated array, so on several machines the main job's `latency` shape computed with garbage, with status 0.
+  The new tests had only a grid, and the main job's own tests had not been run. One now compares seven uses of an input with one process.
 
 ## What is left
 - On one machine, tiles with short rows still read the file twice, the second time from the cache. So do SEG-Y, Fortran's order, and HDF5 records and packed variables anywhere. Each reader of HDF5 opens it by name, with a look at the path.

@@ -6,6 +6,7 @@ from collections import Counter
 import h5py
 import numpy as np
 import pytest
+import scipy.sparse
 
 PROGRAM = """region Grid = [0..?, 0..?, 0..?]
 input v: [Grid] f64
@@ -82,3 +83,27 @@ def test_an_input_that_is_only_measured_is_hashed_before_a_save(tessel, served):
     tessel(*words, status=1)
     np.save(served / "v.npy", np.ones(6))
     assert "has changed" in tessel(*words, status=75).stderr
+
+
+USES = {
+    "beside a matrix": "input A: [0..30, 0..9000] f64\ninput t: [0..30] f64\nvar x: [0..9000] f64\n[c in 0..9000] x = sum[r in 0..30](A[r, c] * t[r])",
+    "looked up": "input t: [0..30] f64\nvar x: [0..9000] f64\n[c in 0..9000] x = t[c * c % 30]",
+    "with ghosts": "input g: [0..41, 0..37] f64 border wrap\nlet x = g@(1, 0) * g@(0, -2)",
+    "strided": "input g: [0..82 by 2, 5..42] f64\nlet x = g * 2",
+    "small arrays": "input g: [0..41] f64[37]\nvar x: [0..41] f64\n[i in 0..41] x = g[i][i % 37]",
+    "a vector as a grid": "input t: [0..5, 0..6] f64\nlet x = t + 1",
+    "summed along lines": "input g: [0..41, 0..37] f64\nvar x: [0..37] f64\n[j in 0..37] x = max[i in 0..41](g[i, j])",
+}
+
+
+@pytest.mark.parametrize("thresholds", [{}, {"TESSEL_LOW_THRESHOLDS": "1"}], ids=["usual", "low"])
+@pytest.mark.parametrize("use", USES)
+def test_what_is_dealt_out_is_what_one_process_reads(tessel, served, use, thresholds):
+    chance = np.random.default_rng(2)
+    np.save(served / "t.npy", chance.random(30))
+    np.save(served / "g.npy", chance.random((41, 37)))
+    scipy.sparse.save_npz(served / "A.npz", scipy.sparse.random(30, 9000, 0.05, "csr", random_state=2))
+    program = tessel.write(USES[use] + "\noutput x")
+    for name, machines in ("one", ["-n", 1]), ("many", ["-n", 5, "--simulate-machines", 2]):
+        tessel("run", program, "--input", served, "--tiles", 12, "--output", name, *machines, env=thresholds)
+    assert (tessel.directory / "one/x.npy").read_bytes() == (tessel.directory / "many/x.npy").read_bytes()
