@@ -93,7 +93,7 @@ Reading in place loses because an owner wants an element or two of each cache li
 - **Idle workers add up for the slowest.** All of the owners' adding is 4%.
 
 ## Threads
-Median iteration in milliseconds, from two runs of 40. The first was disturbed.
+Median iteration in milliseconds, from two runs of 40. The first was disturbed. The column for `latency` is doubtful: that build gave most workers a wrong copy of `t`, which 58febb44 mended. All other times for `latency` here are from before that bug.
 
 | | `rays` | `skew` | `latency` |
 |---|---|---|---|
