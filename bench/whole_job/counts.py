@@ -64,6 +64,8 @@ def file_calls(tessel: Tessel, inputs: Path, machines: int, workers: int, iterat
             counts["scratch_syncs"] += "sync" in name
         elif place and "read" in name:
             counts[f"read_of_{place}"] += max(result, 0)
+        elif place and name == "access":
+            counts["probes"] += 1
         elif place and is_request(name, arguments):
             counts[f"requests_for_{place}"] += 1
     return counts
@@ -79,6 +81,7 @@ def count_files(tessel: Tessel) -> dict[str, float]:
     saving.subtract(file_calls(tessel, inputs, 2, 4, 49))
     counts = {
         "requests_of_a_starting_node": more_machines["requests_of_a_starting_node"],
+        "probes_a_writer": (more_workers["probes"] - base["probes"]) / 8,
         "input_readings": base["read_of_inputs"] / size_of(inputs),
         "output_readings": base["read_of_outputs"] / base["output_bytes"],
         "saved_bytes_a_cell": saving["scratch_bytes"] / saving["saves"] / WIDTH**3,

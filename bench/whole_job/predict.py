@@ -92,10 +92,10 @@ class Model:
 
     def requests(self, place: str) -> float:
         name = f"requests_for_{place}"
-        workers = self.site.machines * self.site.workers
+        workers, each = self.site.machines * self.site.workers, self.counts[f"{name}_a_worker"]
         if place == "outputs":  # In the small jobs each further worker is a further writer.
-            workers = min(workers, max(self.site.machines, MOST_STREAMS))
-        return workers * self.counts[f"{name}_a_worker"] + self.site.machines * self.counts[f"{name}_a_machine"]
+            workers, each = min(workers, max(self.site.machines, MOST_STREAMS)), each + self.counts["probes_a_writer"]
+        return workers * each + self.site.machines * self.counts[f"{name}_a_machine"]
 
     def reading(self) -> Term:
         site, nonzeros, readings = self.site, NONZEROS_A_CELL * self.cells, self.counts["input_readings"]

@@ -16,9 +16,10 @@ from counts import count_files
 
 def test_requests_and_bytes(tessel):
     counts = count_files(tessel)
-    assert counts["requests_for_inputs_a_worker"] <= 2, counts
+    assert abs(counts["requests_for_inputs_a_worker"]) <= 0.5, counts
     assert counts["requests_for_outputs_a_worker"] <= 2, counts
-    assert counts["requests_for_inputs_a_machine"] + counts["requests_for_outputs_a_machine"] <= 50, counts
+    assert counts["requests_for_inputs_a_machine"] + counts["requests_for_outputs_a_machine"] <= 15, counts
+    assert counts["probes_a_writer"] <= 2 and counts["requests_of_a_starting_node"] <= 50, counts
     assert counts["input_readings"] <= 1.2 and counts["output_readings"] <= 0.1, counts
 
 
