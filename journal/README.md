@@ -143,7 +143,8 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Recovering only what was lost](recovery-in-proportion.md) | Copies are adopted where they lie; a recovery needs no more memory or scratch than the job |
 | [Checking data in memory](checking-memory.md) | Every save checks what was read since the last, and an array is checked before it is rebuilt |
 | [Keeping operators and inputs](kept-operators.md) | They are optional parts of a checkpoint, which either copy may lack, so the protocol is unchanged |
-| [What is left of a recovery](what-is-left-of-a-recovery.md) | Optional parts are fetched in the background, and spares' room is measured beforehand. Surviving workers are still not kept alive |
+| [Survivors keep their processes](survivors-keep-their-processes.md) | Workers unwind and stand by, with their operators and connections. The gain in time came from the newcomer |
+| [What is left of a recovery](what-is-left-of-a-recovery.md) | Optional parts are fetched in the background, and spares' room is measured beforehand. |
 | [Stragglers](stragglers.md) | Each machine is compared with the median one, and is swapped once it has cost as much as a restart. *Accounts have since replaced its rule* |
 | [Sick machines](sick-machines.md) | One account of what each machine has cost decides who works. Two must agree on a silence, and a lost mount is waited for |
 | [A job that nobody watches](unattended-jobs.md) | Emptied scratch is repaired, SIGTERM saves first, more kinds of bad machine are noticed, and starting costs in proportion to the machines |

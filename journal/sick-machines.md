@@ -102,8 +102,9 @@ The accounts alone, before the probes, gave 90% for `flap-freeze`, 88% for `flap
 | The promises' campaign resumes with `--allow-resize` | It then stops, and resumes without | So that no shortage is excused |
 
 ## Not done
+[A later entry](survivors-keep-their-processes.md) counts an hour's false alarms, explains `kill-5s` and mends `narrow-link`.
+
 - An hour of false alarms was not counted, and nothing here has run on separate machines.
-- A paused job takes `--allow-resize` only after a stop, since the process that keeps it outlives each command.
 - A worker that spins is still replaced only after 120 s. Two watches would each stop it with `ptrace` and spoil the other's count, so one would have to look every second.
 - `narrow-link`, `slow-disk` and `hung-disk` miss by one to three points. Each pays 3 s, a second or two until the gauges show it, and the iterations since the last save.
 - The sleeper's lines and the trials are forgotten at a takeover, so each can cost one more restart.

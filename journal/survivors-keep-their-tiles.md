@@ -29,4 +29,4 @@ We enumerated every first loss of 2 to 6 working machines with 2 to 6 spares, un
 Now the others are too. But three and three was not among those. Of five machines only the first, third and fifth are all a third apart, whoever has survived, so there the move is the price of the promise.
 Rounding the third down would spare it, and would put both copies on neighbours just after a loss. We kept the promise. The moved share is fetched beside the lost one.
 
-**Next.** Every worker is still started again. Of the 21 syncs, those of every folder above the store came again for each of the two links that adopt a copy. The folder exists by then, so they are gone.
+**Next.** [Survivors now keep their processes too](survivors-keep-their-processes.md). Of the 21 syncs, those of every folder above the store came again for each of the two links that adopt a copy. The folder exists by then, so they are gone.

@@ -130,7 +130,7 @@ def main() -> None:
     parser.add_argument("--period", type=float, default=60, help="seconds between faults")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
     parser.add_argument("--sleep-ms", type=int, default=0, help="in each iteration, so that a small input needs few cores")
-    parser.add_argument("--work", help="a directory on the disk that is to hold the checkpoints")
+    parser.add_argument("--work", type=os.path.abspath, help="a directory on the disk that is to hold the checkpoints")
     args = parser.parse_args()
     most_passes = 1 + round(4 * 60 * args.minutes / seconds_a_pass(args))
     print(f"seed {args.seed}, at most {most_passes} passes", flush=True)

@@ -117,7 +117,7 @@ def main() -> None:
     parser.add_argument("--old", type=Path, help="an older `tessel` to compare with")
     parser.add_argument("--only", choices=["phases", "speeds"])
     parser.add_argument("--input", type=Path, help="instead of `rays` with 109 and 26 million nonzeros")
-    parser.add_argument("--work", help="a directory on the disk that is to hold the checkpoints")
+    parser.add_argument("--work", type=os.path.abspath, help="a directory on the disk that is to hold the checkpoints")
     parser.add_argument("--age", type=float, default=90, help="seconds before a job's first fault")
     parser.add_argument("--repeats", type=int, default=3, help="of each fault whose phases are timed")
     parser.add_argument("--gap", type=int, default=60, help="the fewest iterations between those")
