@@ -6,7 +6,7 @@ import pytest
 
 from faults.test_simulator import SIMULATOR, plant
 
-PUBLISHER = "../base/files"
+PUBLISHER = "../base/files/publishing"
 # The folder and the file, its right text, the wrong text, and what the simulator must say.
 PLANTED = {
     "the frontier is not synced": ("life", "frontier.cpp", "further, Durability::synced", "further, Durability::cached", "came again"),
