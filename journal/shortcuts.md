@@ -23,6 +23,9 @@ On resuming, each worker asks whether a change falls before the later state. If 
 - **A failed job's change takes back the lines since its last save.** Those are the lines since the base, so their count is stored.
 - **A shortcut resets the period,** so the trip's end would seldom be saved, and the files that it writes would bar the next trip's shortcut. The coordinator now hastens that save at once.
 
+An independent check found three more. The gate counted from the shortcut, so a crash in a replay from the base lost up to 99 iterations; a shortcut now moves no limit.
+A shot that had read a bad file and failed could no longer be mended, since the later state lists that file; it is now dropped once any input has been doubted. And an export did not say that its values were from inside a trip.
+
 ## Not built
 - **A write since the base bars a shortcut.** A replay from the base would write the file again after it may have been published, and the later state needs staged files that a stop removes. The trip's end is then saved instead. To lift this for the writes before the trip's start, the publisher need only ignore a repeated one.
 - **Restart points** on one machine are written whole, so they have no base to keep.

@@ -1,6 +1,6 @@
 # What a save still costs, and why
 
-**The targets** were a save of `latency` in 4 ms, 250 MB a machine at the real size, and a slow disk that costs under 5%. **The first two are missed,** and the second cannot be met.
+**The targets** were a save of `latency` in 4 ms, 250 MB a machine at the real size, and a slow disk that costs under 5%. **None is met,** and the second cannot be met.
 This entry has the trace, each change by itself, and the guesses that were wrong. `patches/trace-of-a-save.patch` has the trace and its switches.
 
 Times are from 32 processes as two simulated machines, on 32 hardware threads of a Zen 3 virtual machine, with seed 7. Answers were not checked in these runs. The host was shared, and runs of one build differ by a tenth or more.
@@ -31,7 +31,7 @@ Milliseconds after the first worker begins, when the workers stop for it. It wri
 | The record is synced | 5.04 | 5.11 |
 | The workers go on | 5.44 | 5.50 |
 
-**So the chain is no shorter.** It is two syncs, ten wake-ups and three rounds of writes, and the disk's 3.2 ms do not begin sooner for one early parcel. With no data at all it still takes 2.4 to 3.7 ms.
+**So the chain is no shorter,** but for the later change to the keeper and the commit, below. It is two syncs, ten wake-ups and three rounds of writes, and the disk's 3.2 ms do not begin sooner for one early parcel. With no data at all it still takes 2.4 to 3.7 ms.
 
 The chain is seldom what the job pays, though. Microseconds an iteration, saving every 25, in three turns:
 
@@ -46,7 +46,7 @@ each node's loop 300, its record 190, each of four writers 120, and the keeper a
 |---|---|
 | A relation is used again, rescaled if an update is put off | 1.2 of 32 tiles fit one in a save, for all of them; the first two rows above |
 | A piece of up to 256 kB is staged with ordinary stores | 354, 337 and 307 us an iteration, for 371, 361 and 333, when stopping every 50; no gain when saves are hidden, and none on `skew`'s larger pieces |
-| The keeper syncs its memory once for the saves of 0.1 s, and a node keeps its commit's files open | Not yet timed |
+| The keeper syncs its memory once for the saves of 0.1 s, and a node keeps its commit's files open | From the data's sync to the gate, when stopping: 1.00, 1.02, 1.07, 1.19, 1.30 and 1.48 ms, for 1.30, 1.34, 1.58, 1.60, 1.66 and 1.98. That build misread an input, and most of those runs computed NaNs, so its whole runs say nothing. Leaving the keeper's news out altogether, as a bound, had given 338, 323 and 328 us for 342, 338 and 391 |
 | The pacer takes its medians once | None that shows. We had blamed it for the 0.25 ms before the gate opens, but that is the message to the keeper and the wake-ups |
 | Held workers sleep, and do not yield (lost) | Staging ends 0.25 ms sooner, and the gate opens no sooner |
 | Never being wary (lost) | Level |
@@ -87,7 +87,7 @@ A node's look at its gauges takes 0.6 to 1.0 ms with 32 workers. All nodes now l
 The model had been said to lose 1.3 ms an iteration to this noise. It loses 0.06, and now 0.02, since most machines have slack while they wait for the busiest link.
 
 ## Slow disks
-They were not timed again.
+Not worked on, and not timed again: [the last figures](sick-machines.md) were 88 to 90% for a slow, stalling or hung disk, and a disk of half the speed cost 6 s.
 A third machine for a late copy is still not built, for [the same reasons](disks-off-the-critical-path.md#a-disk-of-half-the-speed).
 
 ## What to do next

@@ -64,6 +64,7 @@ class Exporter {
                       "other changes to its tunables. Name the job's own disks with --scratch",
                       worker_.progress.iterations));
     step_ = plan::StepId(worker_.progress.next.value - 1);
+    const bool is_shortcut = worker_.progress.point().is_shortcut();
     catch_up();
     undo_renumbering(worker_);
     const std::vector<SavedVariable> variables = chosen_variables();
@@ -72,7 +73,8 @@ class Exporter {
         for (const SharedInstance& component : variable.components) read_if_input(component.get());
     host_.stop_reading();
 
-    print(fmt::format("iteration {}", worker_.progress.iterations));
+    print(fmt::format("iteration {}{}", worker_.progress.iterations,
+                      is_shortcut ? " and part of the next" : ""));
     std::size_t name_width = 0, type_width = 0;
     for (const SavedVariable& variable : variables) {
       name_width = std::max(name_width, variable.named->name.size());

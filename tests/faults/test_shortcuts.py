@@ -68,7 +68,7 @@ def test_the_trip_goes_on_where_it_was(tessel, slow, end):
     if end == "a stop":
         tessel("stop", "job")
         job.wait(status=75)
-        tessel("export", "job", "u", "--output", "exported")
+        assert f"iteration {slow} and part of the next" in tessel("export", "job", "u", "--output", "exported").stdout
         job = tessel.start(*shots.command)
     else:
         shots.kill_a_worker(job)
@@ -101,6 +101,38 @@ def test_a_change_mends_it_from_its_start(tessel, slow, is_killed):
     assert visits(tessel)[1000] == 2
     twin = text.replace("step * (", f"(if shot < {slow} then 2 else 1) * (")
     shots.assert_is_as_undisturbed(write(tessel, twin))
+
+
+def test_a_mended_input_takes_it_from_its_start_too(tessel):
+    text = SHOTS.replace("SLOW", "1").replace("step < 2 or not is_slow", "max(table) < 5").replace('print "shot {shot}"', "")
+    shots = Shots(tessel, text)
+    np.save(tessel.directory / "table1.npy", np.full(3000, 9.0))
+    job = shots.start_and_await_a_shortcut()
+    shots.hold.unlink()
+    job.wait(status=1)
+    np.save(tessel.directory / "table1.npy", np.full(3000, 2.0))
+    tessel(*shots.command)
+    shots.assert_is_as_undisturbed(shots.program)
+
+
+def test_a_crash_on_the_way_from_the_base_loses_at_most_fifty_iterations(tessel):
+    """The base is the job's start."""
+    shots = Shots(tessel, """tunable step = 2
+        var u: [0..3000] f64
+        iterate shot in 0..200 {
+          let is_slow = shot == 24 and step == 2
+          assert visit(2000 + shot) == 0
+          for k in 0..(if is_slow then 150 else 1) { u += step; if is_slow { assert visit(1000 + k) + dawdle(k) == 0 } }
+          assert not is_slow
+          if shot == 50 { assert strike(shot) == 0 }
+        }
+        output u""")
+    job = shots.start_and_await_a_shortcut()
+    shots.hold.unlink()
+    job.wait(status=1)
+    (tessel.directory / "visits").unlink()
+    tessel(*shots.command, "--set", "step=1", env={"STRIKE": "1"})
+    assert sum(count > 2 for count in visits(tessel).values()) <= 50
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_loops_offer_no_save.md")

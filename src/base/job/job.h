@@ -158,9 +158,10 @@ struct Job {
   bool may_go_on = false;   // And its directory outlasts its end.
   /// The period of saves in its first command. A replay must split iterations alike.
   std::int64_t first_period_s = 60;
+  std::uint64_t doubts = 0;  // A hash of the inputs that its user has been free to mend.
   TESSEL_FIELDS(executable, parameters, input_directory, output_directory, bindings, processes,
                 tiles, threads, profile, keeps_inputs, pieces, survey, submitter, name, secret,
-                inputs, terms, guests, is_tunable, may_go_on, first_period_s)
+                inputs, terms, guests, is_tunable, may_go_on, first_period_s, doubts)
 };
 
 /// A place in the user's own sources. It is one word, so a worker can show it without a lock.

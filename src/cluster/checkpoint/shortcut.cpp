@@ -44,7 +44,8 @@ std::vector<std::uint64_t> leave_out(job::SavedImage& image, const auto& is_left
 
 }  // namespace
 
-bool Shortcut::is_on_the_way(std::span<const job::Change> changes) const {
+bool Shortcut::is_on_the_way(std::span<const job::Change> changes, std::uint64_t its_doubts) const {
+  if (its_doubts != doubts) return false;
   return changes.size() <= changes_made || !changes[changes_made].is_due_at(trip_start);
 }
 

@@ -3,7 +3,8 @@
 // A **shortcut** is a checkpoint that keeps all the pieces of the last ordinary one, its **base**,
 // and has the later state beside them. To lines, files and changes it is a save of the end of the
 // last iteration, since a replay from the base leads there. The later state only spares work, and
-// is dropped if a change falls before it. No file may have been written in between.
+// is dropped if a change falls before it, or an input may have been mended. No file may have been
+// written in between.
 //
 //   base          iteration N ends        shortcut
 //     |------------------|--------------------|-----------> the trip
@@ -25,11 +26,12 @@ struct Shortcut {
   Point base;
   job::Place trip_start;
   std::uint64_t changes_made = 0;
+  std::uint64_t doubts = 0;                       // As in job::Job.
   job::ClosingLines since_base, since_iteration;  // Only rank 0 has any.
-  TESSEL_FIELDS(base, trip_start, changes_made, since_base, since_iteration)
+  TESSEL_FIELDS(base, trip_start, changes_made, doubts, since_base, since_iteration)
 
-  /// Whether a job with these changes still comes to the later state.
-  bool is_on_the_way(std::span<const job::Change> changes) const;
+  /// Whether a job with these changes and doubts still comes to the later state.
+  bool is_on_the_way(std::span<const job::Change> changes, std::uint64_t its_doubts) const;
 };
 
 /// Leaves what `stager` must store beside the base.

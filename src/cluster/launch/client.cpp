@@ -3,6 +3,7 @@
 #include "base/encoding.h"
 #include "base/thresholds.h"
 #include "cluster/launch/identity.h"
+#include "cluster/launch/job_files.h"
 #include "cluster/launch/ledger.h"
 #include "cluster/launch/publishing.h"
 #include "cluster/life/changes.h"
@@ -22,6 +23,7 @@ job::Job job_of(const Request& request, const job::Submitter& submitter,
   job.is_tunable = request.saves() && !request.tunables.empty();
   job.may_go_on = job.is_tunable && !request.is_unnamed;
   job.inputs = node::InputList(request.job_folder).read();
+  job.doubts = hash_of_doubts(*request.job_folder);
   return job;
 }
 

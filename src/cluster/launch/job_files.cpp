@@ -203,6 +203,10 @@ job::Inputs outdated_inputs(const Request& request) {
   return changed_among(doubted, request);
 }
 
+std::uint64_t hash_of_doubts(const OwnFolder& job) {
+  return hash_text(job.read(kDoubtedInputs).value_or(""));
+}
+
 void require_no_new_matches(const Ledger& ledger, const job::Summary& summary) {
   std::optional<files::Footprint> own;  // What `exists` missed, the job may have gone on to write.
   const auto is_own = [&](const job::Input& listing, const std::string& match) {

@@ -29,6 +29,8 @@ void note_lengthened_inputs(const Ledger& ledger, const std::vector<job::Output>
 void doubt_inputs(const Ledger& ledger);
 /// Those in doubt that have changed.
 job::Inputs outdated_inputs(const Request& request);
+/// As in job::Job.
+std::uint64_t hash_of_doubts(const OwnFolder& job);
 
 /// Throws a Refusal if a finished job's `glob` or `exists` would now find another input.
 void require_no_new_matches(const Ledger& ledger, const job::Summary& summary);

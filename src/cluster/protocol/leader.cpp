@@ -149,7 +149,11 @@ void Leader::release(const Report& recorded) {
   stopped_ = last_commit_;
   at_rest_ = wants_rest_ && !stopping_for_ && *saved_ >= gate_.limit;
   if (stopped_ || at_rest_) return;
+  const std::int64_t last_limit = gate_.limit;
   gate_ = pacer_.next_gate(gate_, saved_->iteration, pace_, double(now_) / ticks::second);
+  // The job may yet go back to a shortcut's base, so the workers gain no iterations by it.
+  if (saved_->is_shortcut())
+    gate_.next_save = gate_.limit = std::max(last_limit, saved_->iteration + 1);
   gate_.saved_interim = saved_->interim;
   if (wants_rest_) gate_.limit = gate_.next_save;
   since_save_ = 0;

@@ -86,7 +86,7 @@ void WorkerHost::load_checkpoint() {
 /// Every tile says the same of a shortcut, so all workers choose alike.
 void WorkerHost::choose_state_of_shortcut() {
   shortcut_ = checkpoint::shortcut_in(images_->front());
-  const bool goes_on = shortcut_.is_on_the_way(order_.changes);
+  const bool goes_on = shortcut_.is_on_the_way(order_.changes, job_.doubts);
   const auto narrow = goes_on ? checkpoint::narrow_to_later_state : checkpoint::narrow_to_base;
   for (job::SavedImage& image : *images_)
     for (const std::uint64_t key : narrow(image)) stager_.pass_over(image.tile, key);
@@ -106,6 +106,7 @@ std::optional<job::Point> WorkerHost::next_shortcut(std::int64_t iteration) cons
 void WorkerHost::add_shortcut(job::Snapshot& state) {
   shortcut_.trip_start = state.trip_start.value_or(shortcut_.trip_start);
   shortcut_.changes_made = state.changes_made;
+  shortcut_.doubts = job_.doubts;
   shortcut_.since_base = lines_since(printed_by_snapshot_.at(staged_));
   shortcut_.since_iteration = lines_since(printed_by_iteration_);
   checkpoint::make_shortcut(state, shortcut_, stager_);
