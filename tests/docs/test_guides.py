@@ -29,7 +29,7 @@ def type_in(tessel, listing):
 
 
 @pytest.mark.parametrize("guide", ["../README", "tutorial", "coming-from", "files", "formats", "operating", "python", "calling",
-                                   "calling-out", "exporting", "steering", "first-inversion"])
+                                   "calling-out", "exporting", "steering", "first-inversion", "catalogues"])
 def test_the_examples_do_what_the_guide_says(tessel, guide):
     (tessel.directory / "bin").mkdir()
     (tessel.directory / "bin/tessel").symlink_to(TESSEL)

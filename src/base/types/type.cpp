@@ -47,9 +47,13 @@ std::size_t offset_of(const Type& tuple, std::size_t field) {
 }
 
 void clear_padding(const Type& type, std::byte* value) {
-  if (type.kind == Kind::small && type.fields[0].is_composite())
+  if (type.kind == Kind::small && type.fields[0].is_composite()) {
+    std::vector<std::byte> mask(size_of(type.fields[0]), ~std::byte{});
+    clear_padding(type.fields[0], mask.data());
+    if (std::ranges::count(mask, std::byte{}) == 0) return;
     for (std::int64_t i = 0; i < type.length; ++i)
-      clear_padding(type.fields[0], value + i * size_of(type.fields[0]));
+      for (const std::byte kept : mask) *value++ &= kept;
+  }
   for (std::size_t i = 0; type.kind == Kind::tuple && i < type.fields.size(); ++i) {
     const std::size_t next = i + 1 < type.fields.size() ? offset_of(type, i + 1) : size_of(type);
     clear_padding(type.fields[i], value + offset_of(type, i));
