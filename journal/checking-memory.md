@@ -30,7 +30,7 @@ If it does not, a flip and then a crash leave no evidence, and the only sound sa
 
 ## Arrays that an outer loop rebuilds
 The weights of an inversion were sealed only once two checks had seen one version, and were overwritten without a check. Now each array is looked at when an iteration ends, which is one comparison of versions.
-A version is sealed at once if the last one lasted four iterations, and otherwise when it has itself. It is checked, whole, before anything writes, moves or frees it (`Instances::before_change`).
+A version is sealed at once if the last one lasted four iterations, and otherwise when it has itself; an array's first version, when it has lasted two. Sealing that at once gave every loop a round, and a line then waited for a worker that hung. It is checked, whole, before anything writes, moves or frees it (`Instances::before_change`).
 
 The two hashings must fit in 1% of the time since the version before appeared. Otherwise the history of an adjoint method, which is written once and read once, would be read twice more. Each worker decides by its own clock, but at the same iterations as the others.
 The compiler could have said which arrays an inner loop leaves alone, but not for how long, and that is what decides.

@@ -98,11 +98,13 @@ void Seals::look_at(const plan::Iteration& iteration) {
 
 void Seals::consider(Instance& instance, History& history, bool is_rebuilt) {
   const Clock::time_point now = Clock::now();
-  const bool is_early = history.is_first || history.last_life >= kLeastLife;
-  if (history.age == (is_early ? 1 : kLeastLife))
-    history.last_noticed_at = std::exchange(history.noticed_at, now);
-  const Seconds hashing(2 * seconds_to_hash(instance, worker_.team.size()));
   const bool is_hashed_once = history.is_first && (!is_rebuilt || instance.is_as_read());
+  // Any other first version may be that of an array which changes in every iteration.
+  std::int64_t first_age = history.last_life >= kLeastLife ? 1 : kLeastLife;
+  if (history.is_first) first_age = is_hashed_once ? 1 : 2;
+  if (history.age < first_age) return;
+  if (history.age == first_age) history.last_noticed_at = std::exchange(history.noticed_at, now);
+  const Seconds hashing(2 * seconds_to_hash(instance, worker_.team.size()));
   Seal& seal = seal_for(instance);
   seal.is_made |= is_hashed_once || now - history.last_noticed_at >= kPeriodsOfWork * hashing;
   complete(seal);

@@ -103,13 +103,16 @@ def test_a_change_mends_it_from_its_start(tessel, slow, is_killed):
     shots.assert_is_as_undisturbed(write(tessel, twin))
 
 
-def test_a_mended_input_takes_it_from_its_start_too(tessel):
+@pytest.mark.parametrize("failures", [1, 2])
+def test_a_mended_input_takes_it_from_its_start_too(tessel, failures):
     text = SHOTS.replace("SLOW", "1").replace("step < 2 or not is_slow", "max(table) < 5").replace('print "shot {shot}"', "")
     shots = Shots(tessel, text)
     np.save(tessel.directory / "table1.npy", np.full(3000, 9.0))
-    job = shots.start_and_await_a_shortcut()
-    shots.hold.unlink()
-    job.wait(status=1)
+    for _ in range(failures):
+        (tessel.directory / "visits").unlink(missing_ok=True)
+        job = shots.start_and_await_a_shortcut()
+        shots.hold.unlink()
+        job.wait(status=1)
     np.save(tessel.directory / "table1.npy", np.full(3000, 2.0))
     tessel(*shots.command)
     shots.assert_is_as_undisturbed(shots.program)

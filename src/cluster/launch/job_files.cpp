@@ -203,8 +203,12 @@ job::Inputs outdated_inputs(const Request& request) {
   return changed_among(doubted, request);
 }
 
+/// Each failure replaces that file, though perhaps with the same bytes.
 std::uint64_t hash_of_doubts(const OwnFolder& job) {
-  return hash_text(job.read(kDoubtedInputs).value_or(""));
+  const auto status = status_if_present(job.path() + "/" + kDoubtedInputs);
+  if (!status) return 0;
+  return hash_text(
+      fmt::format("{} {} {}", status->st_ino, status->st_mtim.tv_sec, status->st_mtim.tv_nsec));
 }
 
 void require_no_new_matches(const Ledger& ledger, const job::Summary& summary) {
