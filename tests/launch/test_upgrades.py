@@ -175,3 +175,11 @@ def test_a_job_whose_build_cannot_be_kept_runs_and_is_refused_by_another(install
     held.kill_everything()
     installed.upgrade()
     assert "needs a build of commit" in installed.submit().wait(75).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unkept_build_is_told_only_in_logs.md")
+def test_the_command_says_that_its_build_is_not_kept(installed, held):
+    installed.builds.mkdir()
+    installed.builds.chmod(0o770)
+    held.allow()
+    assert "this build is not kept" in installed.submit().wait().stderr
