@@ -35,5 +35,14 @@ Tessel's time over MPI's, as the median (range) of three runs of 800 iterations,
 **The target, 0.8 or less in every shape, is missed.** Only `grid` meets it, and one of its three runs does not. `cgls` gains on the two shapes where the textbook was slow, and loses on the other two; each of its medians is outside the textbook's range. The mean is no better.
 The rows differ in commit as well as in program, and the example's own ratio on `latency` and `skew` got worse between those commits. So the loss on `latency` (0.69 to 0.81 s, against 0.46 to 0.50) may not all be the solver's.
 
-**Why it lost on `latency`.** Most of it was not the solver. Each of those runs had new parameters, so it [tried its reductions' laws](laws-by-default.md) again, for about 0.15 s of its 0.7; 0.3.0 had no such check. That verdict is now kept by the values that the steps read,
+**Why it lost on `latency`.** Much of it was probably not the solver. Each of those runs had new parameters, so it [tried its reductions' laws](laws-by-default.md) again, for about 0.15 s of its 0.7; 0.3.0 had no such check. That verdict is now kept by the values that the steps read,
 and a start with new parameters takes 0.06 to 0.09 s of processor time, for about 0.2. The solver itself has the example's passes and rounds. It costs 0.03 s more to check, about a dozen more rounds in each pass, and a seam on both sides for its whole stencil; on one process it took 1.2 of the example's time.
+
+**Again, at c12419bd,** which holds others' work too: `versus.py --outer 4 --checkpoints --repeats 1` on seeds 710 to 712, on a quiet machine, with every answer checked. Seconds are Tessel's over MPI's.
+
+| | `grid` | `rays` | `latency` | `skew` |
+|---|---|---|---|---|
+| Runs | 10.18 / 12.38, 9.95 / 12.73, 9.78 / 12.46 | 5.08 / 6.94, 5.19 / 6.94, 5.24 / 7.05 | 0.55 / 0.59, 0.54 / 0.60, 0.72 / 0.80 | 3.71 / 4.59, 3.37 / 4.08, 4.46 / 4.90 |
+| Median (range) | 0.78 (0.78-0.82) | 0.74 (0.73-0.75) | **0.90** (0.90-0.93) | **0.83** (0.81-0.91) |
+
+`latency` and `skew` still miss 0.8. The next things to try are the rounds at each leg's two ends, and the saving of `best`.
