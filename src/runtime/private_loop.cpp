@@ -398,8 +398,10 @@ bool PrivateLoopStep::repays_moving() const {
   const double elements = double(indices_->fullest()) * double(step_.operands.size());
   const bool diverges =
       worker_.frame.get<double>(step_.outer_trips) == double(plan::PrivateLoop::kEachItsOwn);
+  // Either way takes one step, so a lone statement is spared none.
+  const double trips = worker_.frame.get<double>(step_.trips);
   return moved_bytes_ / (diverges ? kDivergence : 1) <=
-         worker_.frame.get<double>(step_.trips) * (kBytesPerTrip + kBytesPerElement * elements);
+         std::max(0.0, trips - 1) * kBytesPerTrip + trips * kBytesPerElement * elements;
 }
 
 /// Nothing can be saved while the kernel runs. So a loop that goes over its arrays many times takes

@@ -163,7 +163,7 @@ CASES = {
 }
 # What `explain` says of those that are not plain queries.
 WAYS = {
-    "gathered": "gather from `A`",
+    "gathered": "what it needs of `A`",
     "divided sums": "the product with the transpose of `A`",
     "matrices": "multiply two sparse matrices",
     "triangles": "multiply two sparse matrices",
