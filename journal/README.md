@@ -227,6 +227,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [An oracle in NumPy](numpy-oracle.md) | Random programs are checked by something that shares no code with us |
 | [Checking the promises](checking-the-promises.md) | A check that was written from the documents alone, and what it found that the protocol's own tests had missed |
 | [Checking the promises after 0.3.0](checking-the-promises-after-0.3.0.md) | Reading found two wrong answers, and random faults one loss. After their fixes, 124 fresh seeds gave no wrong result |
+| [Checking the promises once workers survive](checking-the-survivors.md) | Random faults gave no wrong result. Reading found that shortcuts could lose over 50 iterations, and barred a mended input |
 | [The bugs, by cause](bugs/README.md) | One file for each, and why the old tests missed each kind |
 | [Trying the loops and gradients](trying-the-loops-and-gradients.md) | An independent trial of bands, windows, recurrences, derivatives and catalogues: two wrong answers, both mended |
 | [Trying the rules](trying-the-rules.md) | What independent trials of the rules that replaced the guesses found |
