@@ -44,21 +44,26 @@ def test_a_spare_has_started_its_workers_beforehand(integer_job):
 
 
 def connections_of(pid):
-    """The inodes of its established TCP sockets."""
+    """The two addresses of each of its established TCP sockets."""
     own = {os.readlink(path) for path in Path(f"/proc/{pid}/fd").iterdir() if path.is_socket()}
     rows = [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
-    return {row[9] for row in rows if row[3] == "01" and f"socket:[{row[9]}]" in own}
+    return {(row[1], row[2]) for row in rows if row[3] == "01" and f"socket:[{row[9]}]" in own}
 
 
 def test_and_so_do_the_connections_between_them(integer_job):
     job = integer_job.start(machines=4, spares=1, processes=4)
     victim = job.followers()[0]
     lost = ranks_on(job, victim)
-    survivors = [pid for rank, pid in workers(job).items() if rank not in lost]
+    pids = workers(job)
+    survivors = [pid for rank, pid in pids.items() if rank not in lost]
     with job.standing_still():
-        before = [connections_of(pid) for pid in survivors]
-    job.kill(victim)
+        # Rank 0 may also have one to the keeper.
+        from_workers = {ends[::-1] for pid in pids.values() for ends in connections_of(pid)}
+        before = [connections_of(pid) & from_workers for pid in survivors]
+    # A worker hangs up if the epoch ends while it reads. By the end of a silence, none is reading.
+    job.freeze(victim)
     job.wait_for_recovery()
+    job.kill(victim)
     with job.standing_still():
         assert all(len(old) > 1 and len(old - connections_of(pid)) <= 1 for pid, old in zip(survivors, before))
     job.finish()
