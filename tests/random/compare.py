@@ -122,10 +122,16 @@ def members_blamed(outcome):
 
 
 def is_placed_alike(meant, got):
-    """A subscript that is the same at every index is computed once, and then fails at no index."""
+    """A subscript is computed once for the indices on which its look-up depends, and its error names only those."""
     wanted, found = place_of_error(meant), place_of_error(got)
     is_subscript = "error[run]: division by zero" in got.message and re.search(r"% n[xyz]\b", underlined(got))
-    return found == wanted or (is_subscript and found == wanted[:1])
+    return found == wanted or (is_subscript and found[:1] == wanted[:1] and names_some_of(found[1:], wanted[1:]))
+
+
+def names_some_of(found, wanted):
+    some, every = (re.findall(r"-?\d+", "".join(notes)) for notes in (found, wanted))
+    rest = iter(every)
+    return all(number in rest for number in some)
 
 
 def underlined(outcome):
