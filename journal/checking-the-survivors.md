@@ -3,7 +3,7 @@
 **Problem.** Workers now keep their processes, connections and operators through a recovery. Relays, shortcuts, replays, a new packing, inputs that are read once and a check at every save all came at the same time.
 A model that wrote none of that code listed the promises, recorded jobs under faults, and held each record against the list. It also read the new code for ways to break a promise, and read the changed fault tests.
 
-**Result.** At e1bba14d, 154 fresh seeds gave no wrong output and no wrong line, nor did 224 on earlier builds. Every flag is explained below; one is a stop that was not final, and is open.
+**Result.** At 29b6305a, after the last fixes, 110 fresh seeds gave no wrong output and no wrong line. Nor did 153 at e1bba14d, or 224 on earlier builds. Every flag is explained below; two are small and open: a stop that was not final, and a removed output that is not written again.
 Reading found three faults, all in shortcuts: over 50 iterations could be lost, a mended input was refused, and an export was mislabelled. They are mended.
 
 ## The promises
@@ -47,12 +47,13 @@ Up to 11 ran at once, and the host's load was between 50 and 390 on 32 cores. It
 | db0fc2f4 | From 9400000 (faults in a row) and 9500000 (mounts) | 66 | 29 | 323 | 0 |
 | b8379cf6 | From 9600000 (`waving`) | 16 | 16 | 52 | 1 |
 | c12419bd | From 9700000, cut short for a newer build | 32 | 11 | 148 | 0 |
-| **e1bba14d** | **From 9800000; on one machine, from 9900000 and 9900100** | **130, and 24** | **58, and 12** | **588, on several machines** | **2** |
+| e1bba14d | From 9800000; on one machine, from 9900000 and 9900100 | 130, and 24 | 58, and 12 | 588, on several machines | 2 |
+| **29b6305a** | **From 9810000 (shortcuts) and 9820000** | **110** | **51** | **568** | **1** |
 
-The 130 runs had 418 `run` commands, 2,086 answers of `status`, 61 stops, 54 changes of tunables and 270 resumptions. The most that any lost was 50 iterations.
+The last 110 runs had 417 `run` commands, 1,988 answers of `status`, 46 stops, 117 changes of tunables and 299 resumptions. All finished, and none lost over 50 iterations.
 A seed fixes the choices and not their timing. Before seed 9600000, `waving` lacked `dense`. That it is replayed since then rests on `tessel explain`; no counter was read.
 
-**What this missed.** From 73108072 to 58febb44, a replicated dense input was garbage on several machines, with status 0. Windows and bands had wrong answers too. Others found all three, and over 190 runs here passed meanwhile.
+**What this missed.** From 73108072 to 58febb44, a replicated dense input was garbage on several machines, with status 0. Windows and bands had wrong answers too. Others found all three, and the 192 runs here from before those fixes showed none.
 The harness varies faults and not programs, and none of its programs showed those bugs. Its clean record says little about the compiler or the readers.
 
 ## Every flag
@@ -65,7 +66,8 @@ The harness varies faults and not programs, and none of its programs showed thos
 | 9300050 | A failed job's file was not among its outputs | The judge's mistake: a save of iteration 388 does not cover a write in the next |
 | 9600003 | A finished job with a removed output stayed paused | Its save was cleared and it had an archive, so the manual promises that pause. Under Slurm the harness did not yet give its consent |
 | 9800014 | A removed output was named, and not written again | The judge's mistake: the last trip wrote it, and the last save came after that |
-| 9800101 | The harness crashed, so this run is void | It drew more machines than tiles for a resize |
+| 9800101 | The harness crashed, so this run is void | It drew more machines than tiles for a resize. With that mended, the seed passed at 29b6305a |
+| 9820012 | A removed output was named with status 1, although the last save was kept and came before its write | **Open: the manual promises more.** The program reads its own files back, and has no tunables, so presumably those copies go when it finishes. It happens without a fault, and did at 20388423. No value is wrong |
 
 ## What reading found
 
@@ -76,7 +78,7 @@ Each guess was run on simulated machines.
 | The gate counts from a shortcut's iteration, but after a change a crash goes back to its base | **Promise 3 broken.** Workers at 103 started again at 50, in four runs of six. Mended in e1bba14d |
 | A shortcut rests on the input that its trip has read | **A job lost.** A mended input was refused, with the advice to start afresh. The build before shortcuts went on. Mended in e1bba14d. That worked only for the first failure, which 80f1ac1f mends |
 | An export of a shortcut | It gave values from inside the trip as those of the iteration's end. Since e1bba14d it says so |
-| Shortcuts meet kills, stops, changes, failures, writes, resizes and archives | 64 stories had NumPy's outputs and log, and no file of another history. 19 were flagged for shown lines that left the log. In each, a failure and a change took back lines after the last save, as the manual says, and the script's excuse for that was faulty. A first batch of 16 is void: its program had a second loop of iterations, which its oracle did not allow for |
+| Shortcuts meet kills, stops, changes, failures, writes, resizes and archives | 84 stories had NumPy's outputs and log, and no file of another history. 19 were flagged for shown lines that left the log. In each, a failure and a change took back lines after the last save, as the manual says, and the script's excuse for that was faulty. With that mended, the last 20 had no flag at 29b6305a. A first batch of 16 is void: its program had a second loop of iterations, which its oracle did not allow for |
 | Shortcuts meet replays, predictions, `each`, calls, scans and inputs that are read anew | 56 random programs had the bytes of a twin that reads each trip's value from a file. One differed at first, since a change rightly fell after an `each` in mid-trip |
 | A new kind of step does not list what it reads, so a save rests on a flip | 15 kinds of statement, with both thresholds: bands, scans, recurrences, private loops, picked rows and others. All 30 were right |
 | A survivor's kernels or arrays hide a changed file, or a hash taken in passing differs from a plain one | 70 stories, with libraries, both orders of `.npy`, HDF5, matrices, parts and sizes. All were right or refused |
@@ -99,6 +101,9 @@ Each guess was run on simulated machines.
 | The submitter with an old disk, in `test_deliveries.py`, is held after its loop | As strict: it still dies in a repeated end, before the write. A save at 300 could skip the old place |
 | `test_random_lives.py`, the spares that are switched off, and the paused job that shrinks | Stricter: all files count, and outputs are compared |
 | `test_fast_network.py` waits for the command's first line | As strict |
+| `test_shortcuts.py` | It only gained cases and assertions |
+| `test_and_so_do_the_connections_between_them` counts only workers' connections, and freezes its victim before the kill | The count is right. The fault is **looser**: no test now shows that any connection outlives a plain kill. That bears on speed, and on no promise |
+| The random programs' referee lets a subscript's error name some of the indices | **Slightly looser:** it does not check that they are those on which the look-up depends. Values are judged as before |
 
 The simulator's workers make no shortcuts, and Spin has no model of them. All the faults that reading found lay there.
 
@@ -115,8 +120,8 @@ Since the manual assumes error-correcting memory, and names these gaps, no promi
 
 ## Released programs and stored jobs
 
-At e1bba14d, all 48 programs of 0.3.0's manual hold. Jobs that 0.3.0 began and stopped were finished with its lines and bytes: with checkpoints, from an archive alone, and from a restart point. Those of 0.2.0 were not tried.
-The ten reproducers of 0.3.0's wrong answers are all right.
+At e1bba14d and 29b6305a, all 48 programs of 0.3.0's manual hold. Jobs that 0.3.0 began and stopped were finished with its lines and bytes: with checkpoints, from an archive alone, and from a restart point. Those of 0.2.0 were not tried.
+The ten reproducers of 0.3.0's wrong answers were all right at e1bba14d.
 
 ## For the next check
 
