@@ -218,3 +218,14 @@ def test_each_end_names_the_files_of_all_earlier_ends(tessel, machines):
     for passes in 30, 31, 32:
         said = run(tessel, machines, f"passes={passes}").stderr
     assert "end30.npy" in said and "end31.npy" in said and "end32.npy" not in said
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/job_that_reads_back_cannot_repeat_its_end.md")
+def test_a_finished_job_that_reads_its_own_files_writes_a_removed_output_again(tessel):
+    tessel.write("""var u, v: [0..9] int
+iterate k in 0..80 { write u + 1 to "own.npy"; read v from "own.npy"; u = v }
+output u""")
+    run(tessel, SIMULATED)
+    (tessel.directory / "u.npy").unlink()
+    run(tessel, SIMULATED)
+    assert np.load(tessel.directory / "u.npy")[0] == 80
