@@ -398,6 +398,7 @@ class Node {
     mark_reader_.run([this, then]() -> net::Callback {
       return [this, then, ended = directory_.has_ended(), dismissal = directory_.new_dismissal()] {
         if (dismissal) machine_.saw_dismissal(*dismissal);
+        if (ended) machine_.stop_lingering();
         leave_if_ended();
         if (ended) leave(ExitStatus::done);
         then();

@@ -37,6 +37,8 @@ class Machine {
   Member& member() { return member_; }
   /// Once this is set, the node should flush its messages and exit.
   const std::optional<Outcome>& ended() const;
+  /// For a node that must leave now, whoever is still behind it.
+  void stop_lingering() { lingering_ = 0; }
   /// If it has ended so, the node should keep this for its machine's next.
   std::optional<UnheardStop> unheard_stop() const;
   /// It coordinates, and an epoch is at work.
