@@ -1,5 +1,7 @@
 """With low thresholds the tree has two branches, so a few machines are reached through relays, as those of a large job are."""
 
+import signal
+
 import pytest
 
 from support import wait_until
@@ -27,7 +29,7 @@ def test_a_relay_a_machine_behind_one_and_the_coordinator_are_lost(deep_job, fau
 def test_all_hear_of_a_stop_through_relays(deep_job):
     deep_job.kill(deep_job.coordinator())
     deep_job.wait_for_recovery()
-    deep_job.tessel("stop", "job")
+    deep_job.client.signal(signal.SIGUSR1)  # `tessel stop` would ask nodes, which then look at the directory.
     assert "stopped with iteration" in deep_job.client.wait(75).stderr
     wait_until(lambda: not deep_job.living(), "the nodes to leave")
     assert sum("the job was stopped" in node.stderr for node in deep_job.nodes.values()) == 14

@@ -332,7 +332,7 @@ class Node {
         if (!directory_.is_lost()) directory_.publish(address_name(), mesh_.self());
         return nullptr;
       });
-    if (looks) return heed_directory(then);
+    if (looks) return heed_directory(then, /*may_wait=*/true);
     mark_reader_.run([then] { return then; });
   }
 
@@ -394,13 +394,20 @@ class Node {
   }
 
   /// What the job's directory says of the end. Only a client's word needs no judging.
-  void heed_directory(net::Callback then) {
-    mark_reader_.run([this, then]() -> net::Callback {
-      return [this, then, ended = directory_.has_ended(), dismissal = directory_.new_dismissal()] {
+  void heed_directory(net::Callback then, bool may_wait = false) {
+    mark_reader_.run([this, then, may_wait]() -> net::Callback {
+      return [this, then, may_wait, ended = directory_.has_ended(),
+              dismissal = directory_.new_dismissal()] {
         if (dismissal) machine_.saw_dismissal(*dismissal);
         if (ended) machine_.stop_lingering();
         leave_if_ended();
-        if (ended) leave(ExitStatus::done);
+        // The directory is closed just before the coordinator says how the job ended.
+        const bool expects_word = (machine_.company() > 0 || machine_.coordinates()) &&
+                                  machine_.member().iteration() == 0;
+        if (ended && may_wait && expects_word)
+          last_look_ = loop_.after(200ms, [this] { heed_directory([] {}); });
+        else if (ended)
+          leave(ExitStatus::done);
         then();
       };
     });
@@ -469,6 +476,7 @@ class Node {
   std::optional<ExitStatus> status_;
   std::vector<net::Wait> waits_;
   std::map<protocol::Peer, net::Wait> askers_;  // For the status, until they are answered.
+  net::Wait last_look_;
 };
 
 }  // namespace
