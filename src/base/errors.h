@@ -6,7 +6,7 @@
 
 namespace tessel {
 
-enum class ExitStatus { done = 0, mistake = 1, bug = 70, damaged = 74, try_later = 75 };
+enum class ExitStatus { done = 0, mistake = 1, bug = 70, try_later = 75 };
 
 /// A mistake in the program, its inputs or the options. Trying again would not help.
 /// The message is complete: it says where, why and what to do.

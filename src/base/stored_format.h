@@ -1,4 +1,4 @@
-// The numbers of the formats in which a job is stored. docs/stored-jobs.md has the layouts. Raise
+// The numbers of the formats in which a job is stored. cluster/STORED.md has the layouts. Raise
 // one in the first change to its files after a release.
 #pragma once
 

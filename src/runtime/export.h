@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/job/host.h"
+#include "base/job/job.h"
 #include "comm/transport/endpoint.h"
 #include "compiler/plan/epilogues.h"
 

@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/file.h"
-#include "base/job/job.h"
+#include "base/job/inputs.h"
 
 namespace tessel::files {
 

@@ -11,7 +11,8 @@
 #include "base/files/location.h"
 #include "base/files/read_hash.h"
 #include "base/files/shapes.h"
-#include "base/job/job.h"
+#include "base/job/inputs.h"
+#include "base/job/outputs.h"
 
 namespace tessel::files {
 

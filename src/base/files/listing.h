@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/job/job.h"
+#include "base/job/inputs.h"
 
 namespace tessel::files {
 

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "base/job/inputs.h"
 #include "base/job/job.h"
 
 namespace tessel::files {

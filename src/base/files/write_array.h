@@ -8,7 +8,7 @@
 #include "base/files/publishing/stage.h"
 #include "base/files/write_table.h"
 #include "base/files/writer.h"
-#include "base/job/job.h"
+#include "base/job/outputs.h"
 
 namespace tessel::files {
 

@@ -13,8 +13,11 @@
 
 #include "base/byte_sink.h"
 #include "base/ids.h"
-#include "base/job/job.h"
+#include "base/job/inputs.h"
+#include "base/job/outputs.h"
 #include "base/job/point.h"
+#include "base/job/summary.h"
+#include "base/job/tuning.h"
 
 namespace tessel::files {
 class Lender;

@@ -9,7 +9,7 @@
 #include <string>
 
 #include "base/fields.h"
-#include "base/job/job.h"
+#include "base/job/outputs.h"
 
 namespace tessel::job {
 

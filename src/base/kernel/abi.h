@@ -152,8 +152,8 @@ struct Reducer {
   void (*take_strips)(const Context*, Taker*, int64_t filled);
 };
 
-// A program's shared object exports these, numbered as in its plan:
-//   extern "C" void tessel_kernel_N(const Context*[, const Block* or Entries*]);
-//   extern "C" const Reducer tessel_reducer_N;
+// A program's shared object exports a pointer to each of these, by its name and number in the plan:
+//   void tessel_kernel_N(const Context*[, const Block* or Entries*]);
+//   const Reducer tessel_reducer_N;
 
 }  // namespace tessel::kernel

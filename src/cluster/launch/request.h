@@ -12,6 +12,7 @@
 
 #include "base/errors.h"
 #include "base/job/caller.h"
+#include "base/job/inputs.h"
 #include "base/job/job.h"
 #include "base/source.h"
 #include "cluster/life/launcher.h"

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "base/job/job.h"
+#include "base/job/outputs.h"
 
 namespace tessel::launch {
 

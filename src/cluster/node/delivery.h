@@ -15,6 +15,7 @@
 #include "base/files/publishing/signs.h"
 #include "base/job/job.h"
 #include "base/job/outlet.h"
+#include "base/job/outputs.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/output_places.h"
 #include "cluster/node/submitter/line.h"

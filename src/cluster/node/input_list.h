@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/job/job.h"
+#include "base/job/inputs.h"
 #include "cluster/node/shared_list.h"
 
 namespace tessel::node {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/job/inputs.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::protocol {

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/job/inputs.h"
 #include "cluster/protocol/world.h"
 
 namespace tessel::protocol {

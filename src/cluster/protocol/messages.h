@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "base/job/held_writes.h"
+#include "base/job/inputs.h"
 #include "cluster/protocol/memory.h"
 #include "cluster/protocol/pacing.h"
 #include "cluster/protocol/reports.h"

@@ -9,7 +9,7 @@
 
 #include "base/errors.h"
 #include "base/fields.h"
-#include "base/job/job.h"
+#include "base/job/summary.h"
 #include "cluster/checkpoint/record.h"
 #include "cluster/protocol/health.h"
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/job/inputs.h"
 #include "cluster/protocol/diary.h"
 
 namespace tessel::protocol {

@@ -1,5 +1,5 @@
 // The file job.variables, by which any later build reads a job's checkpoints. A plan's own encoding
-// changes from build to build, but this is part of the stored format (docs/stored-jobs.md).
+// changes from build to build, but this is part of the stored format (cluster/STORED.md).
 #pragma once
 
 #include "compiler/plan/epilogues.h"

@@ -2,6 +2,7 @@
 
 #include "base/files/lender.h"
 #include "base/job/host.h"
+#include "base/job/job.h"
 #include "comm/collectives/team.h"
 
 namespace tessel::dense {

@@ -12,6 +12,7 @@
 #include "base/files/location.h"
 #include "base/files/writers_watch.h"
 #include "base/job/host.h"
+#include "base/job/job.h"
 #include "comm/collectives/team.h"
 #include "data/dense/borrowers.h"
 #include "data/dense/siblings.h"

@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "base/encoding.h"
-#include "base/job/job.h"
+#include "base/job/inputs.h"
 #include "runtime/file_steps.h"
 #include "runtime/members/terms.h"
 

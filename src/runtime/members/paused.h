@@ -1,7 +1,7 @@
 // The state of a member that is under way, as a checkpoint holds it.
 #pragma once
 
-#include "base/job/job.h"
+#include "base/job/inputs.h"
 #include "base/job/point.h"
 #include "runtime/members/dealer.h"
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/files/location.h"
+#include "base/job/inputs.h"
 #include "base/job/job.h"
 #include "compiler/lower/lower.h"
 #include "front/tree/program.h"

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/job/job.h"
+#include "base/job/summary.h"
 
 namespace tessel::report {
 

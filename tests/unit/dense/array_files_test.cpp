@@ -9,6 +9,7 @@
 #include "base/files/fingerprint.h"
 #include "base/files/reader.h"
 #include "base/files/writer.h"
+#include "base/job/job.h"
 #include "data/dense/input_files.h"
 #include "quiet_host.h"
 #include "samples.h"

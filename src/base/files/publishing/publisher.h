@@ -28,7 +28,7 @@
 
 #include "base/errors.h"
 #include "base/job/held_writes.h"
-#include "base/job/job.h"
+#include "base/job/outputs.h"
 
 namespace tessel::files {
 

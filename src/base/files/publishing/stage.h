@@ -10,7 +10,7 @@
 #include <optional>
 #include <string>
 
-#include "base/job/job.h"
+#include "base/job/outputs.h"
 #include "base/own_folder.h"
 
 namespace tessel::files {

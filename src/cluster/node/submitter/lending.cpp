@@ -14,6 +14,7 @@
 #include "base/files/publishing/signs.h"
 #include "base/files/reader.h"
 #include "base/hash.h"
+#include "base/job/job.h"
 #include "cluster/node/submitter/in_shares.h"
 #include "cluster/node/submitter/own_copies.h"
 #include "cluster/node/submitter/sample.h"

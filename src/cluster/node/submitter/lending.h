@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/files/lender.h"
+#include "base/job/job.h"
 #include "cluster/node/submitter/line.h"
 
 namespace tessel::node {

@@ -3,6 +3,7 @@
 #include <list>
 #include <optional>
 
+#include "base/job/job.h"
 #include "cluster/net/connection.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/submitter/messages.h"

@@ -1,6 +1,7 @@
 // The submitter's end of `glob` and `exists`. The worker's is declared in lending.h.
 #pragma once
 
+#include "base/job/job.h"
 #include "cluster/node/job_folder.h"
 #include "cluster/node/submitter/messages.h"
 

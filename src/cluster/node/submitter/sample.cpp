@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/job/job.h"
 #include "compiler/plan/plan.h"
 
 namespace tessel::node {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/files/fingerprint.h"
+#include "base/job/job.h"
 
 namespace tessel::node {
 

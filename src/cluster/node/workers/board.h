@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/file.h"
-#include "base/job/job.h"
 #include "cluster/checkpoint/stager.h"
 #include "cluster/protocol/pacing.h"
 #include "cluster/protocol/roster.h"
