@@ -37,7 +37,7 @@ tessel_components(
   comm/transport comm/collectives comm/scatter
   data/dense data/reductions data/sparse
   runtime
-  cluster/net cluster/checkpoint cluster/protocol cluster/life cluster/simulator
+  cluster/net cluster/checkpoint cluster/protocol cluster/life
   cluster/node cluster/launch
   tools/report tools/resident tools/cli tools/library)
 
@@ -47,5 +47,6 @@ endif()
 
 include(cmake/install.cmake)
 if(TESSEL_TESTS)
+  add_subdirectory(tests/simulator)
   add_subdirectory(bench)
 endif()

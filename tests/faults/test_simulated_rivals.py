@@ -6,7 +6,7 @@ import pytest
 
 from faults.test_simulator import BUILD, plant
 
-SCENES = BUILD / "src/cluster/simulator/CMakeFiles/simulator_test.dir/__/__/__/tests/unit/simulator/rivals_test.cpp.o"
+SCENES = BUILD / "tests/simulator/CMakeFiles/simulator_test.dir/__/unit/simulator/rivals_test.cpp.o"
 
 # The file, its right text, the wrong text, and what a scene must say.
 PLANTED = {

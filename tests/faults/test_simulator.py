@@ -272,15 +272,15 @@ def plant(directory, folder, bug, scenes=(), without=""):
     """Gives the simulator with a bug in one file of that folder, and what it must say. `without` is cut from the file too.
     The file's object goes before the library's, and `scenes` replace the simulator's `main`."""
     name, right, wrong, complaint = bug
-    source = (ROOT / "src/cluster" / folder / name).resolve()
+    source = (ROOT / ("tests" if folder == "simulator" else "src/cluster") / folder / name).resolve()
     text = source.read_text()
     assert text.count(right) == 1
     (directory / name).write_text(text.replace(without, "").replace(right, wrong))
     commands = json.loads((BUILD / "compile_commands.json").read_text())
     compiler, *flags = shlex.split(next(one for one in commands if one["file"].endswith(f"{source.parent.name}/{name}"))["command"])
     flags = [flag for flag in flags[: flags.index("-o")] if flag != "-Werror"]
-    main = BUILD / "src/cluster/simulator/CMakeFiles/tessel-simulator.dir/main.cpp.o"
-    components = "cluster/simulator", "cluster/life", "cluster/protocol", "cluster/checkpoint", "comm/collectives", "base/files", "base/types", "base"
+    main = BUILD / "tests/simulator/CMakeFiles/tessel-simulator.dir/main.cpp.o"
+    components = "../tests/simulator", "cluster/life", "cluster/protocol", "cluster/checkpoint", "comm/collectives", "base/files", "base/types", "base"
     libraries = [BUILD / "src" / one / f"libtessel_{one.split('/')[-1]}.a" for one in components]
     words = [compiler, *flags, "-O1", directory / name, *(scenes or [main]), *libraries, "-lfmt", "-lxxhash", "-ldeflate", "-lzip", "-lz", "-lsegyio"]
     subprocess.run([*words, "-o", directory / "planted"], check=True, cwd=BUILD)

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/life/changes.h"
-#include "cluster/simulator/fake_shelf.h"
+#include "simulator/fake_shelf.h"
 
 namespace tessel::simulator {
 namespace {

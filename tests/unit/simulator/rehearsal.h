@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/simulator/cluster.h"
+#include "simulator/cluster.h"
 
 namespace tessel::simulator {
 

@@ -3,7 +3,7 @@
 #include <regex>
 #include <sstream>
 
-#include "cluster/simulator/cluster.h"
+#include "simulator/cluster.h"
 
 namespace tessel::simulator {
 namespace {

@@ -1,6 +1,6 @@
 // With the user's leave, a job without spares goes on with fewer processes, and grows back.
-#include "cluster/simulator/fault_injector.h"
 #include "rehearsal.h"
+#include "simulator/fault_injector.h"
 
 namespace tessel::simulator {
 namespace {

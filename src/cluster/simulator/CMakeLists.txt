@@ -1,5 +1,0 @@
-tessel_component(simulator tessel_life)
-if(TESSEL_TESTS)
-  add_executable(tessel-simulator main.cpp)
-  target_link_libraries(tessel-simulator tessel_simulator)
-endif()
