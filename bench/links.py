@@ -33,8 +33,12 @@ def swap(lines: list[socket.socket], face: memoryview) -> None:
                     selector.unregister(line)
 
 
-def median_swap_s(listener: socket.socket, addresses: list[tuple[str, int]], index: int, face_bytes: int, repeats: int) -> float:
-    others = neighbours(index, len(addresses))
+def partner(index: int, machines: int) -> list[int]:
+    """In pairs, as for the copies of a save. The last of an odd number has none."""
+    return [index ^ 1] if index ^ 1 < machines else []
+
+
+def median_swap_s(listener: socket.socket, addresses: list[tuple[str, int]], others: list[int], index: int, face_bytes: int, repeats: int) -> float:
     lines = [socket.create_connection(addresses[other]) for other in others if other < index]
     lines += [listener.accept()[0] for other in others if other > index]
     for line in lines:

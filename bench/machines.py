@@ -9,7 +9,8 @@ meets at, which is also the signal to start, and send it their pieces of the riv
 A run is SIDE:SHAPE:OUTER:INNER, where SIDE is `tessel` or `mpi`; or SIDE:reductions:VALUES:REPEATS;
 or tessel:planning:N:1, for the bytes and memory of planning.tsl; or tessel:real:WIDTH:INNER,
 for the job of real_size/, whose printed lines separate_machines.py checks afterwards;
-or links:faces:BYTES:REPEATS, for the time that the network alone needs for a halo.
+or links:faces:BYTES:REPEATS, for the time that the network alone needs for a halo; or probes:all:BYTES:1,
+for each machine's speeds, as whole_job/predict.py takes them.
 Reductions are timed by printed lines, which arrive up to 0.1 s late, so repeat them for seconds.
 Add :off for no checkpoints. Tessel is timed to its exit, and the rival only to its last line,
 because MPICH may hang after that. The rivals must be built for MPICH; see yardstick/README.md.
@@ -25,6 +26,7 @@ import socket
 import statistics
 import subprocess
 import sys
+import threading
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -34,6 +36,7 @@ import numpy as np
 import links
 from real_size import rays
 from reductions import NUMBER, agree, in_twins_order
+from whole_job import probes
 
 HERE = Path(__file__).resolve().parent
 
@@ -59,6 +62,12 @@ class Meeting:
             with guest:
                 guest.sendall(address.encode())
         return address
+
+    def share(self, value):
+        """Every machine's value, in their order."""
+        own = json.dumps([self.args.index, value]).encode()
+        told = self.attend(own) if self.args.index else self.announce(json.dumps(sorted(map(json.loads, [own, *self.gather()]))))
+        return [value for _, value in json.loads(told)]
 
     def attend(self, brought=b""):
         for _ in range(600):
@@ -139,6 +148,8 @@ class Run:
             time.sleep(0.005)
         meeting.announce(address.read_text())
         own = start(*node)
+        if self.shape == "real" and self.saves:
+            threading.Thread(target=self.note_progress, args=(client, job, events.with_suffix(".progress")), daemon=True).start()
         lines = [(time.monotonic(), line) for line in client.stdout]
         figures = {"status": client.wait(), "wall_s": time.monotonic() - began}
         own.wait()
@@ -152,16 +163,35 @@ class Run:
             shutil.copy(job / "summary.json", events.with_suffix(".summary"))
         return figures | json.loads(events.read_text().splitlines()[-1])
 
+    def note_progress(self, client, job, path):
+        """The events tell when a save ended, and this when it began."""
+        while client.poll() is None:
+            if status := subprocess.run([self.args.tessel, "status", job, "--json"], capture_output=True).stdout:
+                with path.open("a") as notes:
+                    print(time.time(), *map(json.loads(status).get, ("state", "iteration", "saved")), file=notes)
+            time.sleep(0.5)
+
     def links(self, meeting):
+        return {"median_iteration_s": self.swap_s(meeting, links.neighbours, int(self.first), int(self.second))}
+
+    def probes(self, meeting):
+        args, size = self.args, int(self.first)
+        speeds = {"latency_us": 1e6 * self.swap_s(meeting, links.neighbours, 8, 200),
+                  "link_gb_s": size / 20 / 1e9 / self.swap_s(meeting, links.partner, size // 20, 20)}
+        meeting.share(None)
+        speeds["memory_gb_s"] = probes.memory_gb_s(args.each, size // 4)
+        meeting.share(None)
+        machines = meeting.share(speeds | probes.disk(self.home, 2 * size))
+        return {"slowest": probes.slowest(machines), "each": machines}
+
+    def swap_s(self, meeting, others_of, size, repeats):
         args = self.args
         with socket.socket(type=socket.SOCK_DGRAM) as route:
             route.connect((args.leader, args.port))
             address = route.getsockname()[0], args.port + 2 + args.index
         with socket.create_server(address) as listener:
-            own = json.dumps([args.index, *address]).encode()
-            told = meeting.attend(own) if args.index else meeting.announce(json.dumps(sorted(map(json.loads, [own, *meeting.gather()]))))
-            addresses = [(host, port) for _, host, port in json.loads(told)]
-            return {"median_iteration_s": links.median_swap_s(listener, addresses, args.index, int(self.first), int(self.second))}
+            addresses = list(map(tuple, meeting.share(address)))
+            return links.median_swap_s(listener, addresses, others_of(args.index, args.machines), args.index, size, repeats)
 
     def time_reductions(self, lines):
         arrivals = defaultdict(list)
@@ -297,7 +327,7 @@ def main():
             about = {"run": run.text, "processes": run.processes, "machines": args.machines - args.spares}
             print(json.dumps(about | figures | {"files": run.digest()}), flush=True)
     if args.index == 0:
-        check_all([run for run in runs if run.side != "links"])
+        check_all([run for run in runs if run.side in ("tessel", "mpi")])
 
 
 if __name__ == "__main__":

@@ -75,3 +75,17 @@ The disk holds the iterations and saves together to 62 s. So 60 s needs a save o
 
 **A trap.** The first command of a program reads the inputs a little more, presumably to try its reductions' laws. That made a further worker seem to save nine requests, and the opens came to -11 s. A first run is now thrown away.
 `scale_counts.py files` has the same bias.
+
+## On separate machines
+**The question,** written before any machine was borrowed. Does the model predict the full-size job within a quarter: its placing, an iteration, a save, and a recovery from a kill and from silence?
+One host cannot hold 2e10 cells. They need 96 machines of 16 GB, and a spare. Surviving workers, relays and lodging have not run at that size either.
+
+**The rules, fixed with it.** `bench/machines.py probes:all:1000000000:1` measures each machine's memory, link, hop, disk and sync, with no part of Tessel. The model takes the slowest machine's figure for each, and keeps its other options.
+Two terms were added first, since they cannot matter at 25 Gb/s and must here: a save's half that crosses the link, and the 16 bytes a nonzero that placing sends to the fullest machine. We knew [an older build's times](across-machines.md#the-full-size) on such machines.
+
+| Compared | The model's | The run's |
+|---|---|---|
+| Set-up | Placing, within `reading`. The job builds its matrix, so no file is read | The profile's `prepare` steps |
+| An iteration | The replay | The median |
+| A save | The fullest machine's | From reaching the iteration to its `saved` event; the median of all but the first |
+| A recovery | All terms but `repeating`, and for a kill also without `noticing` | From the fault to `resumed` |

@@ -28,6 +28,8 @@ from recovery_counts import MACHINES, count_recovery
 from support import Tessel
 
 BYTES_A_NONZERO = 12  # In the file.
+SENT_BYTES_A_NONZERO = 16  # To place it: bench/real_size/run.py.
+FULLEST = 5  # The nonzeros of the fullest tile or machine, over the mean: docs/scaling.md.
 MOST_STREAMS = 512  # Writers of a file, unless there are more machines: `streams_for` in data/dense/file_order.cpp.
 MOST_LOST = 50  # Iterations, by promise 3. A histogram is made as often.
 PASSES, FAN_OUT = 11, 32  # A recovery's orders and reports, each of which passes along the tree of machines.
@@ -88,7 +90,8 @@ class Model:
         self.cells = site.cells_a_machine * site.machines
         self.iteration_s = site.replay(machines)
         self.saved_bytes = counts["saved_bytes_a_cell"] * max(machine.cells for machine in machines)
-        self.save_s = self.saved_bytes / (1e9 * site.disk_gb_s) + counts["syncs_a_save"] * site.sync_ms / 1e3
+        # Half of what a machine writes comes over its link.
+        self.save_s = self.saved_bytes / (1e9 * min(site.disk_gb_s, 2 * site.link_gb_s)) + counts["syncs_a_save"] * site.sync_ms / 1e3
 
     def requests(self, place: str) -> float:
         name = f"requests_for_{place}"
@@ -100,9 +103,10 @@ class Model:
     def reading(self) -> Term:
         site, nonzeros, readings = self.site, NONZEROS_A_CELL * self.cells, self.counts["input_readings"]
         once_s = BYTES_A_NONZERO * nonzeros / (1e9 * site.files_gb_s)
-        fullest_tile = 5 * nonzeros / (site.machines * site.workers)
-        return Term("reading", readings * once_s + fullest_tile / site.placed_nonzeros_a_s, once_s,
-                    f"{BYTES_A_NONZERO * nonzeros / 1e9:.3g} GB, {readings:.2f} times")
+        fullest = FULLEST * nonzeros / site.machines
+        placing_s = fullest / site.workers / site.placed_nonzeros_a_s + fullest * SENT_BYTES_A_NONZERO / (1e9 * site.link_gb_s)
+        return Term("reading", readings * once_s + placing_s, once_s,
+                    f"{BYTES_A_NONZERO * nonzeros / 1e9:.3g} GB, {readings:.2f} times; placing takes {placing_s:.1f} s")
 
     def command(self) -> list[Term]:
         site, counts = self.site, self.counts
@@ -129,7 +133,7 @@ class Model:
         link, disk = 1e9 * site.link_gb_s, 1e9 * site.disk_gb_s
         hops = counts["hops_a_recovery"] * math.log(site.machines * site.workers, MACHINES) + PASSES * math.ceil(math.log(site.machines, FAN_OUT))
         # Survivors read as much as the spare stores, to check their copies.
-        copies, operator = counts["saves_to_a_spare"] * self.saved_bytes, 5 * BYTES_A_NONZERO * NONZEROS_A_CELL * site.cells_a_machine
+        copies, operator = counts["saves_to_a_spare"] * self.saved_bytes, FULLEST * BYTES_A_NONZERO * NONZEROS_A_CELL * site.cells_a_machine
         loading_s = (copies / 2 + operator) / (1e9 * site.workers * site.loaded_gb_s)
         return [
             Term("noticing", counts["silence_s"], 0.3, "as timed here"),
