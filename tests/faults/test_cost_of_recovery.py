@@ -140,7 +140,7 @@ def test_no_save_is_announced_without_the_room_to_recover(tessel, namespaces):
 def test_a_recovery_moves_and_stores_at_most_three_times_what_was_lost(tessel, namespaces, count):
     host, cells = namespaces.machine("all"), 500_000
     run = Run(tessel, "job", count * cells, *machines(count), prefix=namespaces.enter(host))
-    wait_until(lambda: run.events("saved")[-1]["iteration"] > 80, "a late save")
+    wait_until(lambda: any(save["iteration"] > 80 for save in run.events("saved")), "a late save")
     nodes = [one["pid"] for one in run.machines()]
 
     def sent():

@@ -141,7 +141,7 @@ def test_all_that_a_cleaner_took_is_back_before_the_next_save(integer_job, files
     job.set_trap("delay", "iteration", "at-120.")
     job.start()
     job.wait_for_trap()
-    wait_until(lambda: job.events("saved")[-1]["iteration"] >= 70, "a late save")
+    wait_until(lambda: any(save["iteration"] >= 70 for save in job.events("saved")), "a late save")
 
     def records():
         return [job.verify(name)["records"] for name in job.living()]
