@@ -23,10 +23,28 @@ Damage reaches a save only by being read: by a statement, or by the save's own c
 Any other use of an array counts as a reading of all of it, so a new kind of step is safe without knowing of this. 
 A member's thread first checked its copies whenever a result left it. Members that each look up 2,000 elements of a 96 MB table then took 13 to 17 s, for 0.7 with restart points and 1.5 with checkpoints. So it now only lists what it has read of the dense ones, and the thread that saves checks that (`runtime/lent_seals`): 0.8 to 1.3 s, and 2.4 to 2.9 (two runs each, on a busy host). Sparse copies are still checked whole for each batch of members that has read them.
 
-That deleted the unchecked save, the gate's `must_check`, the extra saves before a stop, a swap and a restart, the state `damaged`, and status 74. Two ends are left (`runtime/damage.h`): the job recovers, or, if it has printed since its last check, it stops and names the lines.
+That deleted the unchecked save, the gate's `must_check`, the extra saves before a stop, a swap and a restart, the state `damaged`, and status 74. The job always recovers (`runtime/damage.h`).
 
 **The price is that 1% is no longer a bound.** No scheme can keep both it and this. Let a job read each byte once between two saves, and do little else. To vouch for the second save it must read those bytes again, which doubles its traffic.
 If it does not, a flip and then a crash leave no evidence, and the only sound save is an older one, which promise 3 forbids going back to. A lookup at computed subscripts is worse: it counts as reading the whole table.
+
+## Lines that were printed from damage
+A line is shown at once, before the next check. At first a worker that found damage stopped the job if anything had been printed since, and the lines stayed in the log. If the workers were lost before they could check,
+only a surviving coordinator noticed, and the job ended with status 0 and a wrong log. On one machine the log is rebuilt from the restart point, so one machine and many also differed.
+
+| Option | Verdict |
+|---|---|
+| Check before each line | A round and a hashing for each line, which can cost as much as the iteration |
+| Hold lines until the next check, and check early when that is cheap | Sound, but a line would wait for a worker that hangs, or for a long statement. And all workers must agree on "cheap", which is a round |
+| One running hash of all lines, compared at the end | It cannot name a line, and old checkpoints lack it |
+| Rewrite the log and go on | Whoever captured the standard output would keep a wrong line, with status 0 |
+| **The keeper compares each replay with the log** | Chosen. A replay is the evidence that the lost workers took with them |
+
+The coordinator now passes on repeated lines too, and sends a client all that it has kept. When a replay has caught up with the log, or the job ends before that, the keeper compares them. At a difference it stops the job, and shortens the log's recorded length,
+which is what a power cut would do. So the next command prints those lines again. That replaced the worker's guess: damage that has reached no line no longer stops the job.
+
+The log does not show where a line begins, since one may hold `\n`. A replay begins at line 0 unless the log has over 4 MB, and only then is its start found by counting rows from the end.
+A flip that changed how many rows a line has would then cut the log a few rows off, 4 MB back; the message names those lines too.
 
 ## Arrays that an outer loop rebuilds
 The weights of an inversion were sealed only once two checks had seen one version, and were overwritten without a check. Now each array is looked at when an iteration ends, which is one comparison of versions.
@@ -63,6 +81,5 @@ A short job pays more than 1%: it hashes its unchanging data at least twice, whi
 - Values that change in every iteration or nearly so, or that are rebuilt too often to hash in 1%. A hash can vouch only for the time between two readings of the data, so covering them doubles their traffic.
 - Data before its first seal, at the end of the first iteration that it lasts through.
 - Ghosts, and what the runtime derives and keeps: scatter schedules, copies of operands, pruned rows.
-- A line that was printed from damage, if another failure comes before the next check. It is shown at once, and a check before each line could cost as much as the iteration. The state and the files are right. The replay prints the line again, and the coordinator gives a notice if it differs from the one that it has kept.
 
 The manual names error-correcting memory as the assumption for all of these.

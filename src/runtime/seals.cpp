@@ -326,16 +326,12 @@ void Seals::report(const BrokenSeal& broken) const {
 }
 
 Damage Seals::damage_of(const BrokenSeal& broken) const {
-  using enum Damage::Reach;
   const bool saves = worker_.host.saves();
-  const Damage::Reach reach = saves && has_unchecked_lines() ? log : memory;
-  std::string message = fmt::format(
+  return Damage(fmt::format(
       "{} was damaged in the memory of {}{}, and may have been used so after iteration {}. That "
       "memory may be faulty. {}",
       broken.array, saves ? "machine " : "", worker_.host.machine(), unchecked_.iteration,
-      describe_outputs());
-  if (reach == log) message += ". The checkpoint is sound, and the same command resumes from it";
-  return {message, reach};
+      describe_outputs()));
 }
 
 }  // namespace tessel::runtime

@@ -1,5 +1,7 @@
 """A bit that flips in data that does not change never gives a wrong answer with status 0."""
 
+import json
+import os
 import re
 import signal
 
@@ -18,11 +20,13 @@ FLIPPER = r"""
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
+static long since_flip = -1;
 long flip(long step, long when) {
   static int has_begun;
   static __thread unsigned long words[4096];
   has_begun |= step == 0;
   if (step != when || !has_begun || access("HERE/faulty", F_OK) != 0) return 0;
+  since_flip = 0;
   has_begun = 0;  // The process may outlive a recovery.
   const int memory = open("/proc/self/mem", O_RDWR);
   FILE* maps = fopen("/proc/self/maps", "r");
@@ -45,11 +49,15 @@ long linger(long step, long when) {
 long crash(long step, long when) {
   return step == when && unlink("HERE/crashes") == 0 ? raise(SIGKILL) : 0;
 }
+long crash_after_flip(long step, long calls) {
+  return since_flip < 0 ? 0 : crash(++since_flip, calls);
+}
 """.replace("BITS", hex(np.float64(MARK).view(np.uint64)))
 OPENING = """
 extern fn flip(step: int, when: int) -> int from "FLIPPER"
 extern fn linger(step: int, when: int) -> int from "FLIPPER"
 extern fn crash(step: int, when: int) -> int from "FLIPPER"
+extern fn crash_after_flip(step: int, calls: int) -> int from "FLIPPER"
 param when = 300
 region Line = [0..1000]
 var m: [Line] f64 = 1
@@ -111,13 +119,33 @@ def test_a_job_goes_back_to_its_last_save(tessel, data):
     assert 250 <= resumed["iteration"] <= 300
 
 
-def test_lines_that_may_be_wrong_end_the_job_and_are_named(tessel):
+def assert_the_log_is_mended(trial, stopped, first_wrong):
+    assert f"printed lines {first_wrong} to " in stopped.stderr
+    assert stopped.stdout.splitlines()[: first_wrong - 1] == trial.printed.splitlines()[: first_wrong - 1]
+    resumed = trial.run(*MACHINES, "--job", "job")
+    assert trial.outputs() == trial.outputs("right")
+    assert (trial.tessel.directory / "job/log").read_text() == trial.printed
+    assert resumed.stdout.endswith("".join(trial.printed.splitlines(True)[first_wrong - 1 :]))
+
+
+def test_wrong_lines_end_the_job_and_are_replaced(tessel):
     trial = Trial(tessel, loop(more='print "{sum(m)}"'))
     result = trial.run(*MACHINES, "--job", "job", status=75)
-    sound = int(re.search(r"These may be wrong: what is printed from line (\d+) on", result.stderr)[1]) - 1
-    assert sound >= 250 and result.stdout.splitlines()[:sound] == trial.printed.splitlines()[:sound]
+    assert 251 <= int(re.search(r"These may be wrong: what is printed from line (\d+) on", result.stderr)[1]) <= 301
+    assert_the_log_is_mended(trial, result, 301)
+
+
+def test_lines_that_the_damage_did_not_reach_stay(tessel):
+    trial = Trial(tessel, loop(more='print "step\\n{k}"'))
+    assert trial.run(*MACHINES).stdout == trial.printed
+    assert "`b` was damaged" in events_in(tessel.directory / "events", "failed")[0]["what"]
+
+
+def test_wrong_lines_are_found_in_a_log_that_is_longer_than_what_the_machines_keep(tessel):
+    trial = Trial(tessel, loop(more=f'print "{"." * 20_000}\\n{{sum(m)}}"'))
+    assert "printed lines 301 to " in trial.run(*MACHINES, "--job", "job", status=75).stderr
     trial.run(*MACHINES, "--job", "job")
-    assert trial.outputs() == trial.outputs("right")
+    assert (tessel.directory / "job/log").read_text() == trial.printed
 
 
 def test_files_that_appear_at_once_are_named(tessel):
@@ -158,19 +186,38 @@ def test_a_crash_after_a_flip_does_not_resume_from_the_damage(tessel):
     assert not (tessel.directory / "crashes").exists()
 
 
-def test_lines_that_a_replay_contradicts_are_named(tessel):
-    """One worker is lost before it can check, and the other then waits for it in the last step."""
-    more = 'print "{sum(m)}"\n assert linger(k, when + 1) == 0\n assert crash(k, when + 1) == 0'
-    trial = Trial(tessel, loop(more=more, steps=4), "--set", "when=1")
-    tessel.write("", "crashes")
-    job = tessel.start(*trial.command, "--output", "out", *MACHINES)
+def printed_from_a_flip(tessel, more):
+    """A job that has printed three lines, and stands before its workers can check."""
+    trial = Trial(tessel, loop(more=more + "\n assert linger(k, when + 1) == 0", steps=4), "--set", "when=1")
+    job = tessel.start(*trial.command, "--output", "out", *MACHINES, "--job", "job")
     wait_until(lambda: job.stdout.count("\n") == 3, "the wrong lines")
+    return trial, job, json.loads(tessel("status", "job", "--json").stdout)["machines"]
+
+
+@pytest.mark.parametrize("coordinator", [False, True])
+def test_so_are_lines_whose_workers_were_lost_before_they_could_check(tessel, coordinator):
+    trial, job, machines = printed_from_a_flip(tessel, 'print "{sum(m)}"')
+    for machine in machines:
+        for worker in machine["workers"]:
+            os.kill(worker["pid"], signal.SIGSTOP)
+    trial.faulty.unlink()
+    for machine in machines:
+        for worker in machine["workers"]:
+            os.kill(worker["pid"], signal.SIGKILL)
+        if coordinator and machine["coordinator"]:
+            os.kill(machine["pid"], signal.SIGKILL)
+    assert_the_log_is_mended(trial, job.wait(status=75), 2)
+
+
+def test_so_are_lines_that_a_sound_job_never_prints(tessel):
+    more = 'if k < 2 or m[700] > 1 + 0.8 * (k + 1) { print "step {k}" }\n assert linger(k, when + 1) == 0'
+    trial = Trial(tessel, loop(more=more, steps=3), "--set", "when=1")
+    assert trial.printed == "step 0\nstep 1\n"
+    job = tessel.start(*trial.command, "--output", "out", *MACHINES, "--job", "job")
+    wait_until(lambda: job.stdout.count("\n") == 3, "the wrong line")
     trial.faulty.unlink()
     tessel.write("", "signalled")
-    result = job.wait()
-    assert trial.outputs() == trial.outputs("right")
-    assert "printed lines 2 to 3 may be wrong" in result.stderr
-    assert f"A replay gives the first as: {trial.printed.splitlines()[1]}" in result.stderr
+    assert_the_log_is_mended(trial, job.wait(status=75), 3)
 
 
 def test_a_stop_checks_its_last_save(tessel):
@@ -243,8 +290,10 @@ each k in 0..400 {
 
 
 def test_no_save_holds_what_a_member_made_of_a_damaged_copy(tessel):
-    """Saves lie between the flip and the crash."""
-    trial = Trial(tessel, MEMBERS.replace("m += b", "assert crash(k, when + 95) == 0\n  m += b"), marks=[499, 500])
+    """Saves lie between the flip and the crash, since 130 members are over 50 iterations. They are
+    counted in the worker with the flip, which the other may leave far behind."""
+    text = MEMBERS.replace("0..400", "0..900").replace("m += b", "assert crash_after_flip(k, 130) == 0\n  m += b")
+    trial = Trial(tessel, text, marks=[499, 500])
     for name in "once", "crashes":
         tessel.write("", name)
     trial.run(*MACHINES)

@@ -104,6 +104,13 @@ Client::Client(Cluster& cluster, protocol::Consent consent, std::set<std::string
                [this](std::size_t number, const job::Change& change) {
                  cluster_.changes.at(number) = change;
                  return std::nullopt;
+               },
+           .on_replayed =
+               [this](std::int64_t first, const std::vector<std::string>& lines) {
+                 // No bit flips here, so a real job would be stopped for nothing.
+                 TESSEL_CHECK(first + std::ssize(lines) == std::ssize(cluster_.log),
+                              "a replay was compared with another part of the log");
+                 return std::nullopt;
                }}),
       cluster_(cluster),
       synced_lines_(cluster.log.size()),

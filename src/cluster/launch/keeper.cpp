@@ -179,7 +179,8 @@ class Keeper {
             .on_outputs = std::bind_front(&Publishing::hear, &publishing_),
             .on_change = std::bind_front(&Keeper::on_change, this),
             .on_recalled = std::bind_front(&Keeper::on_recalled, this),
-            .on_held = std::bind_front(&Publishing::note_held, &publishing_)};
+            .on_held = std::bind_front(&Publishing::note_held, &publishing_),
+            .on_replayed = std::bind_front(&LedgerWriter::compare_replay, &writer_)};
   }
 
   void pass_on_changes() try {

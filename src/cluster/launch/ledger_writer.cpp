@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <numeric>
 #include <sstream>
 
@@ -165,6 +166,49 @@ void LedgerWriter::show_lines() {
   if (show_ && !text.empty()) show_(text);
 }
 
+/// A printed line may have several rows, and the log does not show where it begins.
+std::string LedgerWriter::last_rows(std::int64_t count) {
+  const std::int64_t shown = received_.bytes - std::ssize(unshown_);
+  for (std::int64_t reach = 1 << 16;; reach *= 4) {
+    const std::string text = log_->text_from(std::max<std::int64_t>(shown - reach, 0)) + unshown_;
+    std::int64_t ends = 0;
+    for (std::size_t at = text.size(); at > 0; --at)
+      if (text[at - 1] == '\n' && ++ends > count) return text.substr(at);
+    if (reach >= shown) return text;
+  }
+}
+
+std::optional<std::string> LedgerWriter::compare_replay(std::int64_t first,
+                                                        const std::vector<std::string>& lines) try {
+  if (has_lost_directory()) return std::nullopt;
+  std::int64_t rows = received_.lines - first;
+  for (const std::string& line : lines) rows += std::ranges::count(line, '\n');
+  const std::string logged = last_rows(first == 0 ? received_.bytes : rows);
+  std::string_view rest = logged;
+  auto line = lines.begin();
+  for (; line != lines.end() && rest.starts_with(*line + '\n'); ++line)
+    rest.remove_prefix(line->size() + 1);
+  if (rest.empty() && line == lines.end()) return std::nullopt;
+  sound_ = {first + (line - lines.begin()), received_.bytes - std::ssize(rest)};
+  return fmt::format(
+      "printed lines {} to {} cannot be trusted, since the job did not print them again as before. "
+      "Some machine's memory is faulty, or an `extern fn` is not pure. The checkpoint and the "
+      "files are sound. The same command resumes the job, and replaces those lines",
+      sound_->lines + 1, received_.lines);
+} catch (const WorldError&) {
+  return std::nullopt;  // The log is out of reach, and the job does not wait for that.
+}
+
+void LedgerWriter::give_up_wrong_lines() try {
+  const std::scoped_lock lock(syncing_);
+  sound_->hash = log_->hash_of_first(sound_->bytes);
+  ledger_->folder()->replace(Ledger::kLogLength, sound_->text());
+  const std::scoped_lock copying(logged_mutex_);
+  logged_ = sound_->text();
+} catch (const WorldError&) {
+  // The next run finds them wrong again.
+}
+
 void LedgerWriter::lost_lines(std::int64_t count) {
   event(
       notice_event(fmt::format("the printed lines {} to {} are missing here: they were written to "
@@ -263,6 +307,7 @@ std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
   show_lines();
   const bool is_logged = !log_ || received_.lines == 0 || settle_log();
   if (log_ && is_logged && !has_lost_directory()) log_->settle_copy();
+  if (sound_ && is_logged && !has_lost_directory()) give_up_wrong_lines();
   if (!is_logged && outcome.status == ExitStatus::done) {
     return end({ExitStatus::try_later,
                 "the job has finished, but its log cannot be written; free some space in its "

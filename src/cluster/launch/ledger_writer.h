@@ -28,6 +28,10 @@ class LedgerWriter {
   void show_lines();
   /// It gets all text that goes to the log.
   void on_shown(std::function<void(const std::string&)> show) { show_ = std::move(show); }
+  /// As `Watcher::Handlers::on_replayed`. From the first line that differs, the log is given up
+  /// when this run ends, so that the next run prints those lines again.
+  std::optional<std::string> compare_replay(std::int64_t first,
+                                            const std::vector<std::string>& lines);
   void lost_lines(std::int64_t count);
   void progress(std::int64_t iteration, std::int64_t saved);
   void workers(std::vector<int> pids);
@@ -65,6 +69,8 @@ class LedgerWriter {
   void begin();
   std::optional<life::Lasting> before(const job::ClosingLines& closing) const;
   void add_end(const Outcome& outcome, Durability durability) const;
+  std::string last_rows(std::int64_t count);
+  void give_up_wrong_lines();
   bool may_write_log();
   bool write_state();
 
@@ -75,6 +81,7 @@ class LedgerWriter {
   FileDescriptor lock_;        // Only to know it again.
   bool was_finished_ = false;  // By an earlier run, and this one has not started its workers.
   Length received_, written_;
+  std::optional<Length> sound_;  // Set if a replay has contradicted what follows. It has no hash.
   std::deque<std::int64_t>
       last_sizes_;  // Of the lines that this run has received, if it has tunables.
   std::mutex syncing_;

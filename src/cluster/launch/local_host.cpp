@@ -96,7 +96,7 @@ void LocalHost::report(const UserError& error, transport::Endpoint& endpoint) co
 }
 
 void LocalHost::report(const runtime::Damage& damage) const {
-  node::tell(channel_, node::failure_for(damage));
+  node::tell(channel_, node::says::Failed{protocol::Fault::Kind::trouble, damage.what()});
   while (true) ::pause();  // The command ends the run.
 }
 

@@ -119,6 +119,16 @@ bool LogFile::append(std::string_view text) {
   return false;
 }
 
+std::string LogFile::text_from(std::int64_t begin) {
+  const std::scoped_lock lock(mutex_);
+  if (begin >= tail_start_) return tail_.substr(begin - tail_start_);
+  return bytes_of(printed_, begin, tail_start_) + tail_;
+}
+
+std::uint64_t LogFile::hash_of_first(std::int64_t bytes) const {
+  return hash_of_start(printed_, bytes).value();
+}
+
 void LogFile::mend() {
   try {
     if (copy_ && copy_.size() == copied_ && is_named(*folder_, Ledger::kLog, copy_)) return;

@@ -27,6 +27,9 @@ class LogFile {
   std::int64_t written_bytes() const { return written_; }
   /// Of all that has been appended, written or not.
   std::uint64_t hash() const { return hasher_.value(); }
+  /// All that has been appended from that byte on, written or not.
+  std::string text_from(std::int64_t begin);
+  std::uint64_t hash_of_first(std::int64_t bytes) const;
   /// Has the next `append` make `log` anew if the user has changed it. An edited one is kept under
   /// another name.
   void mend();

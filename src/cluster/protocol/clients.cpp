@@ -29,7 +29,7 @@ void Clients::attach(const Peer& client, const Attach& attach) {
     messenger_.send(client, PrintedLines{.inputs = inputs_, .outputs = outputs(), .held = held_});
   if (first_line_ > attach.logged_lines)
     messenger_.send(client, PrintedLines{first_line_});  // Shows the gap.
-  send_lines(client, attach.logged_lines);
+  send_lines(client, first_line_, printed_lines());
 }
 
 void Clients::hear(const Peer& client, const Logged& logged) {
@@ -91,39 +91,37 @@ void Clients::print(PrintedLines lines) {
     broadcast(news);
   }
 
-  std::int64_t next = first_line_ + std::ssize(lines_);
   // Rank 0 leaves out only lines that it has heard are in the log.
-  if (lines.first > next) {
+  if (lines.first > printed_lines()) {
     lines_.clear();
     bytes_ = 0;
-    first_line_ = next = lines.first;
-    logged_ = std::max(logged_, next);
+    first_line_ = lines.first;
+    logged_ = std::max(logged_, first_line_);
     broadcast(PrintedLines{first_line_});  // Shows the gap to a client with an old log.
   }
-  compare_with_kept(lines);
-  for (std::size_t i = next - lines.first; i < lines.lines.size(); ++i)
+  forget_contradicted(lines);
+  for (std::size_t i = printed_lines() - lines.first; i < lines.lines.size(); ++i)
     bytes_ += kept_bytes(lines_.emplace_back(std::move(lines.lines[i])));
-  for (const auto& [client, silence] : silences_) send_lines(client, next);
+  for (const auto& [client, silence] : silences_)
+    send_lines(client, lines.first, lines.first + std::ssize(lines.lines));
 }
 
-/// A replay repeats every line, unless a bit had flipped and the workers were lost before their
-/// next check (runtime/seals.h).
-void Clients::compare_with_kept(const PrintedLines& replayed) {
+/// A replay repeats every line, unless one was printed from a flipped bit. The replay is right.
+void Clients::forget_contradicted(const PrintedLines& replayed) {
   const std::int64_t end = std::min(printed_lines(), replayed.first + std::ssize(replayed.lines));
   for (std::int64_t number = std::max(first_line_, replayed.first); number < end; ++number) {
-    const std::string& line = replayed.lines[number - replayed.first];
-    if (line == lines_[number - first_line_] || std::exchange(has_doubted_lines_, true)) continue;
-    tell({Event::Kind::notice, saved(),
-          fmt::format("printed lines {} to {} may be wrong, and some machine's memory faulty. A "
-                      "replay gives the first as: {}",
-                      number + 1, printed_lines(), line)});
+    if (replayed.lines[number - replayed.first] != lines_[number - first_line_])
+      return keep_only(number);
   }
 }
 
-PrintedLines Clients::unlogged_lines() const {
-  const std::int64_t skipped = std::clamp<std::int64_t>(logged_ - first_line_, 0, lines_.size());
-  PrintedLines lines{
-      first_line_ + skipped, {lines_.begin() + skipped, lines_.end()}, inputs_, outputs()};
+void Clients::keep_only(std::int64_t lines) {
+  for (; !lines_.empty() && printed_lines() > lines; lines_.pop_back())
+    bytes_ -= kept_bytes(lines_.back());
+}
+
+PrintedLines Clients::kept_lines() const {
+  PrintedLines lines{first_line_, {lines_.begin(), lines_.end()}, inputs_, outputs()};
   lines.changes = changes_;
   return lines;
 }
@@ -144,8 +142,7 @@ void Clients::note_applied(const job::Changes& workers) {
 }
 
 void Clients::forget_beyond(const job::Place& place) {
-  for (; !lines_.empty() && printed_lines() > place.lines; lines_.pop_back())
-    bytes_ -= kept_bytes(lines_.back());
+  keep_only(place.lines);
   std::erase_if(outputs_,
                 [&](const auto& one) { return one.second.iteration >= place.iterations; });
 }
@@ -175,14 +172,15 @@ void Clients::forget_lines(std::int64_t logged) {
   }
 }
 
-void Clients::send_lines(const Peer& client, std::int64_t first) {
+void Clients::send_lines(const Peer& client, std::int64_t first, std::int64_t end) {
   constexpr std::size_t kBatchBytes = 1 << 20;
   std::size_t from = std::max<std::int64_t>(first - first_line_, 0);
-  while (from < lines_.size()) {
+  const std::size_t to = std::max<std::int64_t>(end - first_line_, 0);
+  while (from < to) {
     PrintedLines batch{.first = first_line_ + static_cast<std::int64_t>(from),
                        .inputs_told = inputs_.size()};
     batch.changes = changes_;  // Their own message may have been lost.
-    for (std::size_t bytes = 0; from < lines_.size() && bytes < kBatchBytes; ++from) {
+    for (std::size_t bytes = 0; from < to && bytes < kBatchBytes; ++from) {
       batch.lines.push_back(lines_[from]);
       bytes += sizeof(std::string) + lines_[from].size();
     }

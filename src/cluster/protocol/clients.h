@@ -14,7 +14,8 @@ namespace tessel::protocol {
 ///
 /// Nothing here needs to outlive the coordinator: lines that are not yet in the job's log are also
 /// in the checkpoint, and rank 0 prints them again in the next epoch. So are the latest
-/// of the others, up to `kKeptLogBytes`.
+/// of the others, up to `kKeptLogBytes`. A client is sent the lines that it has logged too, and
+/// compares them with its log.
 class Clients {
  public:
   /// `promised` is the node's, and so has grown since it last coordinated.
@@ -52,14 +53,15 @@ class Clients {
   std::uint32_t generation() const { return saved_.generation; }
   std::int64_t logged_lines() const { return logged_; }
   std::int64_t printed_lines() const { return first_line_ + std::ssize(lines_); }
-  PrintedLines unlogged_lines() const;
+  PrintedLines kept_lines() const;
 
  private:
-  void compare_with_kept(const PrintedLines& replayed);
+  void forget_contradicted(const PrintedLines& replayed);
+  void keep_only(std::int64_t lines);
   std::vector<job::Output> outputs() const;
   void tell_held();
   void forget_lines(std::int64_t logged);
-  void send_lines(const Peer& client, std::int64_t first);
+  void send_lines(const Peer& client, std::int64_t first, std::int64_t end);
 
   Messenger& messenger_;
   std::uint64_t last_serial_;
@@ -81,7 +83,6 @@ class Clients {
   job::Point released_;
   std::optional<job::HeldWrites> coming_held_, held_;
   job::Changes changes_;
-  bool has_doubted_lines_ = false;
 };
 
 }  // namespace tessel::protocol

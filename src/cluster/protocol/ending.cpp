@@ -201,7 +201,7 @@ bool Coordinator::has_last_word() const {
 }
 
 LastWord Coordinator::last_word() const {
-  LastWord word{std::get<Ending>(phase_).outcome, clients_.unlogged_lines()};
+  LastWord word{std::get<Ending>(phase_).outcome, clients_.kept_lines()};
   std::string& message = word.outcome.message;
   if (!last_caveat_.empty())
     message += (message.empty() || message.ends_with('\n') ? "" : "\n") + last_caveat_;

@@ -383,6 +383,7 @@ void Watcher::pass_on(const job::Changes& changes) {
 void Watcher::pass_on(PrintedLines lines) {
   pass_on(lines.changes);
   if (!refusal_ && !lines.inputs.empty()) refusal_ = handlers_.on_inputs(lines.inputs);
+  note_repeated(lines);
   if (refusal_) return stop();
   if (!lines.outputs.empty()) handlers_.on_outputs(lines.outputs);
   if (lines.held) diary_.once_synced([this, held = *lines.held] { handlers_.on_held(held); });
@@ -397,7 +398,25 @@ void Watcher::pass_on(PrintedLines lines) {
   std::int64_t repeated = std::max<std::int64_t>(next_line_ - lines.first, 0);
   lines.lines.erase(lines.lines.begin(), lines.lines.begin() + repeated);
   next_line_ = end;
+  replay_ = {};
   handlers_.on_lines(lines.lines);
+}
+
+void Watcher::note_repeated(const PrintedLines& lines) {
+  const std::int64_t count = std::min(std::ssize(lines.lines), next_line_ - lines.first);
+  if (count <= 0) return;
+  std::vector<std::string>& known = replay_.lines;
+  if (lines.first < replay_.first || lines.first > replay_.first + std::ssize(known))
+    replay_.first = lines.first;
+  known.resize(lines.first - replay_.first);
+  known.insert(known.end(), lines.lines.begin(), lines.lines.begin() + count);
+  if (lines.first + count == next_line_) compare_replay();
+}
+
+void Watcher::compare_replay() {
+  const PrintedLines replay = std::exchange(replay_, {});
+  if (!refusal_ && !replay.lines.empty() && diary_.latest().missing_lines == 0)
+    refusal_ = handlers_.on_replayed(replay.first, replay.lines);
 }
 
 void Watcher::lost(const Peer& peer) {
@@ -408,6 +427,7 @@ void Watcher::lost(const Peer& peer) {
 
 void Watcher::lose_coordinator() {
   followed_ = {};
+  replay_ = {};
   alone_for_ = 0;
 }
 
@@ -497,6 +517,7 @@ void Watcher::end(Outcome outcome) {
   if (outcome.saved.generation > 0 && !consent_.given) tell_saved();
   memory.note_end(outcome);
   tell_failures();
+  if (outcome.status == ExitStatus::done) compare_replay();
   ending_ = Ending{std::move(outcome)};
   if (refusal_) {
     ending_->is_whole = false;

@@ -42,6 +42,10 @@ class Watcher {
     /// returns it. If it returns nothing, it is called again.
     std::function<std::optional<job::Changes>(const job::Changes&)> on_recalled;
     std::function<void(const job::HeldWrites&)> on_held = [](const job::HeldWrites&) {};
+    /// The job has repeated the last lines of the log, from number `first` on. They are fewer than
+    /// the log's if it has then finished. If they differ, this refuses as `on_inputs` does.
+    std::function<std::optional<std::string>(std::int64_t first, const std::vector<std::string>&)>
+        on_replayed;
   };
 
   /// What earlier clients have passed on. One may have died between syncing a save and telling it.
@@ -109,6 +113,8 @@ class Watcher {
   void pass_on(Event event);
   void pass_on(PrintedLines lines);
   void pass_on(const job::Changes& changes);
+  void note_repeated(const PrintedLines& lines);
+  void compare_replay();
   void tell_failures();
   void lose_coordinator();
   void note_succession(const Peer& coordinator);
@@ -125,6 +131,7 @@ class Watcher {
   Desk& desk_;
   Diary diary_;
   std::int64_t next_line_, logged_lines_, told_saved_;
+  PrintedLines replay_;             // Repeated lines, which have not yet caught up with the log.
   std::int64_t beyond_writes_ = 0;  // The first iteration that ends after all that it has heard of.
   job::Place frontier_;             // Of what earlier clients have passed on.
   std::set<std::string> replaced_;
@@ -172,7 +179,7 @@ class Watcher {
 
   std::optional<int> stopping_for_;
   bool is_job_stopping_ = false;        // Whoever has asked for that.
-  std::optional<std::string> refusal_;  // Of an input.
+  std::optional<std::string> refusal_;  // Of an input, a change or a line.
 
   struct Ending {
     enum class Stage { remembering, recording, answered, over };

@@ -13,6 +13,7 @@
 #include "cluster/node/workers/worker_host.h"
 #include "comm/transport/kept_links.h"
 #include "data/dense/array_files.h"
+#include "runtime/damage.h"
 #include "runtime/retained.h"
 #include "runtime/run.h"
 
@@ -112,7 +113,7 @@ class EpochWorker {
                             rank_ == 0 ? -1 : *start_.last_line});
   } catch (const runtime::Damage& damage) {
     has_failed_ = true;
-    host_.tell(failure_for(damage));
+    host_.tell(says::Failed{protocol::Fault::Kind::trouble, damage.what()});
   } catch (const WorldError& error) {
     has_failed_ = true;
     // The epoch ends long before, unless the worker that has the trouble cannot report it.

@@ -9,7 +9,6 @@
 #include "base/job/held_writes.h"
 #include "cluster/net/frames.h"
 #include "cluster/protocol/messages.h"
-#include "runtime/damage.h"
 
 namespace tessel::node {
 
@@ -141,13 +140,6 @@ struct Published {
 /// For a worker, to its supervisor.
 inline void tell(int channel, const WorkerMessage& message) {
   net::write_frame(channel, encoding::encode(message));
-}
-
-/// The job recovers, or ends until it is run again.
-inline says::Failed failure_for(const runtime::Damage& damage) {
-  using Kind = protocol::Fault::Kind;
-  const bool is_mended = damage.reach == runtime::Damage::Reach::memory;
-  return {is_mended ? Kind::trouble : Kind::refusal, damage.what()};
 }
 
 /// Other ranks wait so long before they report the program's error. Rank 0 may be about to, and
