@@ -89,3 +89,6 @@ Two terms were added first, since they cannot matter at 25 Gb/s and must here: a
 | An iteration | The replay | The median |
 | A save | The fullest machine's | From reaching the iteration to its `saved` event; the median of all but the first |
 | A recovery | All terms but `repeating`, and for a kill also without `noticing` | From the fault to `resumed` |
+
+**The prediction,** written before the job's times were seen. The slowest machine had memory at 22.9 GB/s, a link of 56.5 MB/s, a hop of 5.9 ms, a disk of 1.4 GB/s and syncs of 0.36 ms.
+So placing takes 69.6 s, an iteration 0.894 s, a save 67 s, and a recovery 182 s, or 183 from silence.
