@@ -12,6 +12,7 @@
 import argparse
 import concurrent.futures
 import dataclasses
+import itertools
 import os
 import random as randomness
 import re
@@ -125,13 +126,20 @@ def is_placed_alike(meant, got):
     """A subscript is computed once for the indices on which its look-up depends, and its error names only those."""
     wanted, found = place_of_error(meant), place_of_error(got)
     is_subscript = "error[run]: division by zero" in got.message and re.search(r"% n[xyz]\b", underlined(got))
-    return found == wanted or (is_subscript and found[:1] == wanted[:1] and names_some_of(found[1:], wanted[1:]))
+    return found == wanted or (is_subscript and found in (wanted[:1], wanted[:1] + [place_of_look_up(meant)]))
 
 
-def names_some_of(found, wanted):
-    some, every = (re.findall(r"-?\d+", "".join(notes)) for notes in (found, wanted))
-    rest = iter(every)
-    return all(number in rest for number in some)
+def place_of_look_up(meant):
+    """The interpreter's "at index", with only the indices that are named within the brackets around the failing subscript."""
+    found = re.search(r"^(.*)\n( *\| *)\^", meant.message, re.M)
+    line, at = found[1], len(found[2])
+    depths = list(itertools.accumulate((letter == "[") - (letter == "]") for letter in line))
+    outside = [place for place, depth in enumerate(depths) if depth < depths[at - 1]]
+    look_up = line[max((place for place in outside if place < at), default=0) : min((place for place in outside if place > at), default=0)]
+    names = re.findall(r"i_\d+", "".join(re.findall(r"\(([\w, ]+)\) in ", line[:at])))
+    values = re.findall(r"-?\d+", "".join(place_of_error(meant)[1:]))
+    kept = [value for name, value in zip(names, values) if len(names) == len(values) and re.search(rf"\b{name}\b", look_up)]
+    return "at index " + (kept[0] if len(kept) == 1 else f"({', '.join(kept)})")
 
 
 def underlined(outcome):
