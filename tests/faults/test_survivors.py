@@ -60,10 +60,8 @@ def test_and_so_do_the_connections_between_them(integer_job):
         # Rank 0 may also have one to the keeper.
         from_workers = {ends[::-1] for pid in pids.values() for ends in connections_of(pid)}
         before = [connections_of(pid) & from_workers for pid in survivors]
-    # A worker hangs up if the epoch ends while it reads. By the end of a silence, none is reading.
-    job.freeze(victim)
-    job.wait_for_recovery()
     job.kill(victim)
+    job.wait_for_recovery()
     with job.standing_still():
         assert all(len(old) > 1 and len(old - connections_of(pid)) <= 1 for pid, old in zip(survivors, before))
     job.finish()

@@ -48,6 +48,7 @@ std::map<int, KeptLinks::Link> KeptLinks::take(Rank own, const std::string& host
 std::string mark_of(const std::string& secret, Rank sender, Rank receiver) {
   const std::array<std::int64_t, 2> ends{sender, receiver};
   const auto mark = hmac(secret, std::as_bytes(std::span(ends)));
+  static_assert(sizeof mark == kMarkBytes);
   return {mark.begin(), mark.end()};
 }
 

@@ -24,6 +24,7 @@ class KeptLinks {
   struct Link {
     FileDescriptor socket;
     std::uint64_t life = 0;  // Of the other end.
+    std::string last_read;   // If an epoch ended during a read, this may be a later one's mark.
   };
 
   KeptLinks();
@@ -43,6 +44,7 @@ class KeptLinks {
   std::map<int, Link> links_;
 };
 
+inline constexpr std::size_t kMarkBytes = 32;
 std::string mark_of(const std::string& secret, Rank sender, Rank receiver);
 
 /// Finds a mark in a stream that comes in pieces.

@@ -91,7 +91,7 @@ TcpNetwork::~TcpNetwork() {
   for (auto& [rank, peer] : peers_) {
     const bool is_proved = peer.stage == Peer::Stage::open || peer.stage == Peer::Stage::kept;
     if (kept_ && is_proved && peer.line.socket)
-      kept_->keep(peer.rank, {std::move(peer.line.socket), peer.life});
+      kept_->keep(peer.rank, {std::move(peer.line.socket), peer.life, std::move(peer.last_read)});
   }
 }
 
@@ -102,7 +102,10 @@ void TcpNetwork::take_up(Rank rank, KeptLinks::Link link) {
                                .stage = Peer::Stage::kept,
                                .line = {std::move(link.socket)},
                                .life = link.life,
-                               .finder = MarkFinder(mark_of(secret_, rank, rank_))};
+                               .finder = MarkFinder(mark_of(secret_, rank, rank_)),
+                               .last_read = std::move(link.last_read)};
+  peer.finder.skip(peer.last_read);
+  if (peer.finder.is_found()) peer.stage = Peer::Stage::open;
   watch(peer, EPOLL_CTL_ADD, /*for_writing=*/false);
 }
 
@@ -115,6 +118,7 @@ void TcpNetwork::seek_mark(Peer& peer) {
   const std::size_t old =
       peer.finder.skip({reinterpret_cast<char*>(scratch_.get()), std::size_t(count)});
   if (recv(socket, scratch_.get(), old, 0) != ssize_t(old)) return give_up_kept(peer);
+  peer.last_read.clear();
   if (!peer.finder.is_found()) return;
   peer.stage = Peer::Stage::open;
   write(peer);
@@ -305,11 +309,17 @@ void TcpNetwork::read(Peer& peer, std::vector<Buffer>& arrived) {
   const ssize_t count = readv(peer.line.socket.get(), pieces, std::size(pieces));
   if (is_passing(count)) return;
   if (count <= 0) return lose(peer, count == 0 ? "it closed the connection" : std::strerror(errno));
+  const std::size_t filled = std::min<std::size_t>(count, missing.size());
   if (kept_ && *is_over_) {
-    hang_up(peer.line);  // The next epoch's mark may have been among these.
+    // These may end with a later epoch's mark. Nothing follows that until this end has sent its
+    // own.
+    for (const auto& [bytes, size] :
+         {std::pair(missing.data(), filled), std::pair(scratch_.get(), count - filled)}) {
+      const std::size_t last = std::min(size, kMarkBytes);
+      peer.last_read.append(reinterpret_cast<const char*>(bytes) + size - last, last);
+    }
     throw EpochOver();
   }
-  const std::size_t filled = std::min<std::size_t>(count, missing.size());
   peer.reader.take(filled, {scratch_.get(), count - filled}, peer.rank, heap_, arrived);
 }
 

@@ -57,6 +57,7 @@ class TcpNetwork final : public Network {
     /// While it is `kept`. It is vouched for once that rank is known to have the same process.
     MarkFinder finder;
     bool is_vouched_for = false;
+    std::string last_read;  // As in `KeptLinks::Link`.
   };
 
   Peer& peer_at(Rank rank);

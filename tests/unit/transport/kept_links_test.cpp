@@ -95,6 +95,29 @@ TEST_F(KeptLinksTest, SurvivorsNeedNoAddressAndNoNewConnection) {
   exchange(20);
 }
 
+TEST_F(KeptLinksTest, NorIfOneHasReadALaterEpochsMarkInItsOwn) {
+  for (const int rank : {0, 1}) begin(rank);
+  introduce();
+  for (const bool lags_by_two : {false, true}) {
+    exchange(10);
+    send(0, 5000);
+    end_epoch();
+    begin(0);
+    if (lags_by_two) {
+      end_epoch();
+      begin(0);
+    }
+    EXPECT_THROW(endpoint(1).progress(), EpochOver);
+    if (lags_by_two) processes[1]->begin(1, epoch - 1);
+    begin(1);
+    for (const int rank : {0, 1}) {
+      endpoint(rank).connect([](Rank) -> std::string { throw std::logic_error("it has asked"); });
+      endpoint(rank).progress();
+    }
+  }
+  exchange(20);
+}
+
 TEST_F(KeptLinksTest, ALinkToAProcessThatHasFallenSilentIsNotWaitedFor) {
   for (const int rank : {0, 1}) begin(rank);
   introduce();
