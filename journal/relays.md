@@ -42,7 +42,13 @@ The first version passed 2,000 schedules of the simulator, and had two ways to r
 | After a direct connection broke, a relay could still deliver a message that had been given up, behind a later one | `tests/model/relays.pml`, at once. The property test had passed |
 
 After that 16,000 schedules broke no promise, and 3,000 more with the coordinator on a spare. Seeds 31346 and 37786 then failed. A relay exited as soon as it had passed an `End` on, which was lost, while the coordinator was frozen and could not send it again. The node that had missed it stopped the next run too.
-A relay now stays until its machines have gone, for at most a second. At first, one that saw the job's end in its directory meanwhile left with status 0 and no word, although it had heard of the stop. Our first guess was the simulated network, which reopened a connection in one direction only. That is mended too, but was not the cause.
+A relay now stays until its machines have gone, for at most a second. Our first guess was the simulated network, which reopened a connection in one direction only. That is mended too, but was not the cause.
+
+### A node that left without a word
+In 2% of stops by `tessel stop`, a node left with status 0 and said nothing. One cause was a relay that saw the directory closed while it lingered. The other had nothing to do with relays.
+The coordinator sends `End` and then writes its dismissal. The keeper hears that `End` and closes the directory, sometimes first. A node that looked in between found the job over, and no reason; after a finished job it would also have left its store behind.
+`tessel stop` only made nodes look at that very moment. **Our first cure was wrong:** we took the closing to come before the `End`, had nodes wait 200 ms, and changed the test to stop by a signal, which avoided the race.
+Now the keeper writes the same dismissal before it closes. The test uses `tessel stop` again, and another freezes the coordinator between its two steps.
 
 ## What is left
 - **A start still has a handshake with each machine,** which is half of its 1 ms. Seekers could go by an "usher", one of the first few addresses in the directory. That would gain about 1.4 s at 2,000. The follower would then choose the way, which this layer does not allow yet.

@@ -33,6 +33,7 @@ for word; do
 done
 
 # Names the last save, which may lie within an iteration. Empty if there is none.
+# An older build may answer for its own job, and `--json` is the one form that all builds share.
 last_saved() { "$tessel" status "$job" --json 2>/dev/null | grep -Eo '"(saved|later_saves)":[1-9][0-9]*'; }
 
 # With a GraceTime, Slurm signals only the nodes, and takes a script that then exits to have failed.

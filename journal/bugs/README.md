@@ -86,4 +86,4 @@ every subscript out, and the solvers met only well-posed problems.
 
 ## Found while new features were tried
 [A list changes under its loop](lists_change_under_a_loop.md); [a scan was lost in one version](scan_lost_in_one_version.md); [a halo leaves before a masked store](halo_leaves_before_a_masked_store.md).
-[A recovery grows with the inputs read](recovery_grows_with_the_inputs_read.md) **(open)**. [An unkept build is told only in logs](unkept_build_is_told_only_in_logs.md) **(open)**.
+[A recovery grows with the inputs read](recovery_grows_with_the_inputs_read.md) **(open)**. [An unkept build is told only in logs](unkept_build_is_told_only_in_logs.md).

@@ -4,8 +4,8 @@
 
 **Cause.** `BuildHold` prints "this build is not kept" on its own process's standard error. On several machines that is the keeper's or a node's, which goes to `nodes/*.log`.
 
-**Not yet fixed.** The keeper should send it to the command as a notice, and so should a node, by way of the coordinator.
+**Fix.** The keeper sends it to the command as a notice, and so does a node, by way of the coordinator.
 
-**Test.** `test_the_command_says_that_its_build_is_not_kept` in `tests/launch/test_upgrades.py`, which is expected to fail.
+**Test.** `test_the_command_says_that_its_build_is_not_kept` in `tests/launch/test_upgrades.py`, and the next. As an expected failure it had opened the folder of builds itself, which Tessel simply closes again, so it would have failed with the fix too.
 
 **Found by** [a trial of other features](../trying-the-loops-and-gradients.md).

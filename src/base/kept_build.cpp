@@ -254,24 +254,34 @@ std::string command_for_child() {
 BuildHold::BuildHold(std::string job, const std::string& directory) : job_(std::move(job)) {
   auto copying = std::make_unique<std::promise<void>>();  // Its end is the signal.
   copied_ = copying->get_future();
-  std::packaged_task<void()> task(
-      [id = id_in(version()), job = job_, directory, copying = std::move(copying)]() mutable {
-        try {
-          // Nobody need wait for the note's sync.
-          if (kept_command(version()) && has_whole_copy(OwnFolder::make(builds_path()), id))
-            copying.reset();
-          keep(builds_path(), id, job, directory);
-        } catch (const std::runtime_error& error) {
-          std::fprintf(stderr, "tessel: this build is not kept, so do not replace it: %s\n",
-                       error.what());
-        }
+  std::promise<std::string> trouble;
+  trouble_ = trouble.get_future();
+  std::packaged_task<void()> task([id = id_in(version()), job = job_, directory,
+                                   copying = std::move(copying),
+                                   trouble = std::move(trouble)]() mutable {
+    try {
+      // Nobody need wait for the note's sync.
+      if (kept_command(version()) && has_whole_copy(OwnFolder::make(builds_path()), id))
         copying.reset();
-      });
+      keep(builds_path(), id, job, directory);
+      trouble.set_value("");
+    } catch (const std::runtime_error& error) {
+      trouble.set_value(
+          fmt::format("this build is not kept, so do not replace it: {}", error.what()));
+    }
+    copying.reset();
+  });
   kept_ = task.get_future();
   std::thread(std::move(task)).detach();  // A home directory may hang.
 }
 
 void BuildHold::await_copy() const { copied_.wait_for(kPatience); }
+
+std::optional<std::string> BuildHold::new_trouble() {
+  if (!trouble_.valid() || trouble_.wait_for(0s) != std::future_status::ready) return std::nullopt;
+  const std::string trouble = trouble_.get();
+  return trouble.empty() ? std::nullopt : std::optional(trouble);
+}
 
 void BuildHold::leave(Job job) {
   if (kept_.wait_for(kPatience) != std::future_status::ready || job == Job::may_resume) return;

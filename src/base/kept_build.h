@@ -41,6 +41,9 @@ class BuildHold {
   /// Returns once the copy is there, or has failed, or has taken too long.
   void await_copy() const;
 
+  /// What to tell the user if the build could not be kept. It says so only once, and never waits.
+  std::optional<std::string> new_trouble();
+
   /// Gives the copy a while to be finished. Once the job is over, the build may be removed.
   enum class Job { may_resume, is_over };
   void leave(Job job);
@@ -48,6 +51,7 @@ class BuildHold {
  private:
   std::string job_;
   std::future<void> copied_, kept_;
+  std::future<std::string> trouble_;  // Empty if there was none.
 };
 
 }  // namespace tessel

@@ -133,6 +133,11 @@ int fdatasync(int file) {
   return REAL(fdatasync)(file);
 }
 
+int renameat(int from_folder, const char* from, int to_folder, const char* to) {
+  spring("name", to);
+  return REAL(renameat)(from_folder, from, to_folder, to);
+}
+
 int rename(const char* from, const char* to) {
   // The folder may be named by its descriptor.
   char folder[PATH_MAX], path[2 * PATH_MAX];

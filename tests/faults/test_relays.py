@@ -29,7 +29,18 @@ def test_a_relay_a_machine_behind_one_and_the_coordinator_are_lost(deep_job, fau
 def test_all_hear_of_a_stop_through_relays(deep_job):
     deep_job.kill(deep_job.coordinator())
     deep_job.wait_for_recovery()
-    deep_job.client.signal(signal.SIGUSR1)  # `tessel stop` would ask nodes, which then look at the directory.
+    deep_job.tessel("stop", "job")
     assert "stopped with iteration" in deep_job.client.wait(75).stderr
     wait_until(lambda: not deep_job.living(), "the nodes to leave")
     assert sum("the job was stopped" in node.stderr for node in deep_job.nodes.values()) == 14
+
+
+def test_whoever_finds_the_directory_closed_also_finds_why(integer_job):
+    """A node that looks there may leave before the coordinator's word reaches it."""
+    job = integer_job.start()
+    job.set_trap("freeze-machine", "name", "dismissed")
+    job.client.signal(signal.SIGUSR1)
+    job.wait_for_trap()
+    job.client.wait(75)
+    kinds = {kind for fact in (job.directory / "job/job.facts").iterdir() if fact.suffix != ".partial" for kind in ("closed", "dismissed") if kind in fact.name}
+    assert kinds == {"closed", "dismissed"}

@@ -177,9 +177,25 @@ def test_a_job_whose_build_cannot_be_kept_runs_and_is_refused_by_another(install
     assert "needs a build of commit" in installed.submit().wait(75).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unkept_build_is_told_only_in_logs.md")
+def builds_in_an_open_folder(held):
+    (folder := held.directory / "open-to-all").mkdir()
+    folder.chmod(0o770)
+    return str(folder / "builds")
+
+
 def test_the_command_says_that_its_build_is_not_kept(installed, held):
-    installed.builds.mkdir()
-    installed.builds.chmod(0o770)
+    held.tessel.environment["TESSEL_BUILDS"] = builds_in_an_open_folder(held)
     held.allow()
     assert "this build is not kept" in installed.submit().wait().stderr
+
+
+def test_and_so_it_does_for_a_machine_with_another_home(installed, held):
+    run = installed("run", *held.arguments("--job", "job", "--machines", 2, "--simulated"))
+    wait_until(lambda: "waiting for" in run.stderr, "the invitation")
+    theirs = builds_in_an_open_folder(held)
+    for name in "ab":
+        held.tessel.start_other(installed.path, "node", "--join", "job", "--scratch", name, "--name", name, "--simulated", "--allow-memory-scratch",
+                                "--interface", "lo", env={"TESSEL_BUILDS": theirs})
+    wait_until(lambda: "this build is not kept" in run.stderr and "open-to-all" in run.stderr, "the warning")
+    held.allow()
+    assert run.wait().stdout == printed()

@@ -76,6 +76,7 @@ class Keeper {
     const net::Wait timer = loop_.every(100ms, [this] {
       const auto job = ledger_.book().state_if_readable();
       if (job && client_ && job->tunings.size() > client_->watcher().changes()) pass_on_changes();
+      tell_if_build_is_not_kept();
       writer_.show_lines();
       hear(hears::Tick{job, writer_.has_lost_directory()});
     });
@@ -127,6 +128,7 @@ class Keeper {
       say("attached to the running job");
     build_.emplace(name_of_build_hold(request_), request_.job_directory);
     build_->await_copy();  // A node may find another build installed, which must hand it over.
+    tell_if_build_is_not_kept();
     hears::Start start{writer_.found(), live.has_value()};
     if (launcher != Launcher::slurm)
       for (const NodeCommand& each : node_commands(request_)) start.machines.insert(each.name);
@@ -180,7 +182,15 @@ class Keeper {
             .on_change = std::bind_front(&Keeper::on_change, this),
             .on_recalled = std::bind_front(&Keeper::on_recalled, this),
             .on_held = std::bind_front(&Publishing::note_held, &publishing_),
-            .on_replayed = std::bind_front(&LedgerWriter::compare_replay, &writer_)};
+            .on_replayed = std::bind_front(&LedgerWriter::compare_replay, &writer_),
+            .on_dismissal = std::bind_front(&Keeper::on_dismissal, this)};
+  }
+
+  /// The coordinator writes the same, but perhaps only after this process has closed the directory.
+  /// A node that looked in between would leave without knowing why, or whether to clear its disk.
+  void on_dismissal(const Outcome& outcome) {
+    if (outcome.is_final() && !writer_.is_superseded())
+      client_->directory().leave_dismissal(outcome);
   }
 
   void pass_on_changes() try {
@@ -245,6 +255,10 @@ class Keeper {
   }
 
   void say(const std::string& text) { writer_.event(notice_event(text)); }
+
+  void tell_if_build_is_not_kept() {
+    if (const auto trouble = build_ ? build_->new_trouble() : std::nullopt) say(*trouble);
+  }
 
   /// A directory that cannot be read just now is no reason to give up.
   hears::Answer inquire(life::Question question) const try {

@@ -147,6 +147,7 @@ class LocalRun {
     Outcome outcome = points_ ? conclude_with_points(*outcome_) : outputs_.conclude(*outcome_);
     const bool needs_build = points_ && RestartPoints::is_any_in(*request_.job_folder);
     if (build_) build_->leave(needs_build ? BuildHold::Job::may_resume : BuildHold::Job::is_over);
+    if (needs_build) tell_if_build_is_not_kept();
     return outcome;
   }
 
@@ -173,8 +174,14 @@ class LocalRun {
       build_.emplace(name_of_build_hold(request_), directory_);
     else
       build_.emplace(job_.name, "");
+    waits_.push_back(loop_.every(200ms, [this] { tell_if_build_is_not_kept(); }));
   } catch (const WorldError&) {
     return;  // The next point tries again.
+  }
+
+  void tell_if_build_is_not_kept() {
+    if (const auto trouble = build_ ? build_->new_trouble() : std::nullopt)
+      announce(notice_event(*trouble));
   }
 
   /// In the worker's own process.

@@ -171,7 +171,7 @@ class Node {
     has_published_ = !mesh_.is_of_a_large_job();
     if (has_published_) directory_.publish(address_name(), mesh_.self());
     // This machine may not share the submitter's home.
-    BuildHold build(directory_.keys_name(), sees_job_ ? options_.job_directory : "");
+    build_.emplace(directory_.keys_name(), sees_job_ ? options_.job_directory : "");
     tick();
     loop_.run();
     crew_.close();
@@ -198,7 +198,7 @@ class Node {
     for (const int number : {SIGTERM, SIGUSR1}) net::ignore_for_good(number);
     if (const auto stop = machine_.unheard_stop()) keep_stop(locks_.front(), *stop);
     if (!is_over) disk_.mend_before_leaving();
-    build.leave(is_spent ? BuildHold::Job::is_over : BuildHold::Job::may_resume);
+    build_->leave(is_spent ? BuildHold::Job::is_over : BuildHold::Job::may_resume);
     return *status_;
   }
 
@@ -311,6 +311,7 @@ class Node {
     time_round_trips();
     machine_.tick();
     leave_if_ended();
+    if (const auto trouble = build_->new_trouble()) machine_.add_caveat(*trouble);
     note_unheard();
     advertise();
     if (++ticks_ % protocol::ticks::second != 0 || std::exchange(reading_mark_, true)) return;
@@ -332,7 +333,7 @@ class Node {
         if (!directory_.is_lost()) directory_.publish(address_name(), mesh_.self());
         return nullptr;
       });
-    if (looks) return heed_directory(then, /*may_wait=*/true);
+    if (looks) return heed_directory(then);
     mark_reader_.run([then] { return then; });
   }
 
@@ -394,20 +395,14 @@ class Node {
   }
 
   /// What the job's directory says of the end. Only a client's word needs no judging.
-  void heed_directory(net::Callback then, bool may_wait = false) {
-    mark_reader_.run([this, then, may_wait]() -> net::Callback {
-      return [this, then, may_wait, ended = directory_.has_ended(),
-              dismissal = directory_.new_dismissal()] {
+  void heed_directory(net::Callback then) {
+    mark_reader_.run([this, then]() -> net::Callback {
+      const bool ended = directory_.has_ended();  // First, since the dismissal is written first.
+      return [this, then, ended, dismissal = directory_.new_dismissal()] {
         if (dismissal) machine_.saw_dismissal(*dismissal);
         if (ended) machine_.stop_lingering();
         leave_if_ended();
-        // The directory is closed just before the coordinator says how the job ended.
-        const bool expects_word = (machine_.company() > 0 || machine_.coordinates()) &&
-                                  machine_.member().iteration() == 0;
-        if (ended && may_wait && expects_word)
-          last_look_ = loop_.after(200ms, [this] { heed_directory([] {}); });
-        else if (ended)
-          leave(ExitStatus::done);
+        if (ended) leave(ExitStatus::done);
         then();
       };
     });
@@ -465,6 +460,7 @@ class Node {
   std::vector<protocol::NetworkOffer> networks_;
   protocol::Machine machine_;
   std::optional<net::BackgroundThread> lister_;
+  std::optional<BuildHold> build_;
 
   net::BackgroundThread mark_reader_, noter_;
   std::optional<protocol::Unheard> noted_;
@@ -476,7 +472,6 @@ class Node {
   std::optional<ExitStatus> status_;
   std::vector<net::Wait> waits_;
   std::map<protocol::Peer, net::Wait> askers_;  // For the status, until they are answered.
-  net::Wait last_look_;
 };
 
 }  // namespace

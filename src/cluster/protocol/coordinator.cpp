@@ -260,6 +260,7 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
     return clients_.print(std::move(*lines));
   }
   if (std::holds_alternative<Underway>(message) && leading()) leading()->stalled_for = 0;
+  if (auto* caveat = std::get_if<Event>(&message)) return clients_.tell(std::move(*caveat));
   if (std::holds_alternative<Leaving>(message)) return note_notice(follower);
   if (auto* fault = std::get_if<Fault>(&message)) {
     if (fault->epoch != epoch_) return;

@@ -284,6 +284,12 @@ void Machine::give_notice() {
   if (!followed_.coordinator.empty()) world_.messenger.send(followed_.coordinator, Leaving{});
 }
 
+void Machine::add_caveat(const std::string& text) {
+  profile_.caveat += (profile_.caveat.empty() ? "" : "; ") + text;
+  if (!followed_.coordinator.empty())
+    world_.messenger.send(followed_.coordinator, Event{.text = profile_.caveat});
+}
+
 void Machine::seek() {
   for (const Peer& peer : world_.messenger.look_up()) {
     if (peer != profile_.peer)

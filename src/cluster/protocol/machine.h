@@ -31,6 +31,8 @@ class Machine {
   void stop_job();
   /// This machine is about to be taken away. It ends as soon as the job can spare it.
   void give_notice();
+  /// The user must be told this of the machine, by this coordinator or the next.
+  void add_caveat(const std::string& text);
   /// The job's directory says that a coordinator has dismissed its nodes. That may be an old one.
   void saw_dismissal(const Outcome& outcome);
 

@@ -34,8 +34,10 @@ Watcher::Watcher(Messenger& messenger, Desk& desk, JobTerms job, const Memory& m
 
 void Watcher::receive(const Peer& from, Message message) {
   if (ending_) {
-    if (const auto* end = std::get_if<End>(&message); end && end->dismissal) lost(from);
-    return;
+    const auto* end = std::get_if<End>(&message);
+    if (!end || !end->dismissal) return;
+    if (from == followed_.coordinator && end->outcome.heard) handlers_.on_dismissal(end->outcome);
+    return lost(from);
   }
   match(
       message, [&](const FindCoordinator& seek) { introduce(from, seek); },

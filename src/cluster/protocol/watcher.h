@@ -46,6 +46,8 @@ class Watcher {
     /// the log's if it has then finished. If they differ, this refuses as `on_inputs` does.
     std::function<std::optional<std::string>(std::int64_t first, const std::vector<std::string>&)>
         on_replayed;
+    /// The coordinator has sent its nodes away, after this client has recorded the end.
+    std::function<void(const Outcome&)> on_dismissal = [](const Outcome&) {};
   };
 
   /// What earlier clients have passed on. One may have died between syncing a save and telling it.
