@@ -43,7 +43,23 @@ def test_a_failure_keeps_the_first_trips(tessel, name):
     "iterate pass in 0..1 { for j in 0..n div 1000 { for k in j..2 * j + 1000 { h = (31 * h + k) % 1000003 } } }",
     "for chain in 0..n div 100000 { let own = chain + 31; for k in 0..n { h = (own * h + k) % 1000003 } }",
     "for chain in 0..n { let own = chain + 31; for k in 0..n div 100000 { h = (own * h + k) % 1000003 } }",
-], ids=["for", "while", "few outer trips", "nested", "few outer trips by a param", "many by a param"])
+    "iterate pass in 0..1 { for chain in 0..n div 200000 { for k in 0..n { h = (31 * h + k) % 1000003 } } }",
+    """var turn = 0
+    while turn < 4 {
+      turn += 1
+      var sums: f64[3]
+      let pair = (turn, h % 5)
+      if turn == 2 { continue }
+      if h % 2 == 0 or turn == 1 {
+        for j in reverse 0..n div 10000 by 3 { let own = j + pair.0; for k in j..n div 20 { sums[k % 3] += own; h = (31 * h + k) % 1000003; if h < 50 { break } }; h += own }
+      } else {
+        var k = 0
+        while k < n { k += 1; if k % 3 == 0 { continue }; h = (37 * h + pair.1) % 1000003 }
+        h += k
+      }
+      for k in 0..n div turn { h = (h * 3 + int(sums[1])) % 1000003 }
+    }""",
+], ids=["for", "while", "few outer trips", "nested", "few outer trips by a param", "many by a param", "one outer trip, in a loop", "a tangle"])
 def test_a_loop_of_scalars_resumes_from_inside(tessel, loop):
     program = tessel.write(f"param n = 200000\nvar h = 1\n{loop}\nprint h\noutput h")
     expected = tessel("run", program, "--interpret").stdout
@@ -93,12 +109,9 @@ def test_a_loop_whose_work_is_underrated(tessel, kept, is_saved):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/inner_scalar_loop_is_never_saved.md")
-@pytest.mark.parametrize("loops", [
-    "iterate pass in 0..1 { for chain in 0..chains { for k in 0..20 * work { h = (31 * h + k) % 1009 } } }",
-    "var u: [0..2000] int\niterate pass in 0..1 { for t in 1..2000 { u[t] = dear(u[t - 1]) } }\nh = sum(u)",
-], ids=["a nest of scalars", "a private loop"])
-def test_a_loop_inside_one_kernel_is_saved(tessel, loops):
-    head = "param chains = 1, work = 10000\nvar h = 1\nfn dear(x: int) -> int { var y = x; for k in 0..work { y = (31 * y + k) % 1009 }; return y }"
+def test_a_loop_inside_one_kernel_is_saved(tessel):
+    loops = "var u: [0..2000] int\niterate pass in 0..1 { for t in 1..2000 { u[t] = dear(u[t - 1]) } }\nh = sum(u)"
+    head = "param work = 10000\nvar h = 1\nfn dear(x: int) -> int { var y = x; for k in 0..work { y = (31 * y + k) % 1009 }; return y }"
     tessel("run", tessel.write(f"{head}\n{loops}\nprint h"), "-n", 2, "--save-period", 0, *SAVED)
     assert any(event["iteration"] > 1 for event in events_in(tessel.directory / "events", "saved"))
 
