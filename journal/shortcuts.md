@@ -26,8 +26,15 @@ On resuming, each worker asks whether a change falls before the later state. If 
 An independent check found three more. The gate counted from the shortcut, so a crash in a replay from the base lost up to 99 iterations; a shortcut now moves no limit.
 A shot that had read a bad file and failed could no longer be mended, since the later state lists that file; it is now dropped once any input has been doubted. And an export did not say that its values were from inside a trip.
 
+## Writes, and one machine
+At first a write since the base barred a shortcut, and one machine made none. So a shot that began by writing its model was never saved.
+
+**Writes needed less than we had feared.** A stop keeps staged files, a snapshot already protects those that it lists, and the publisher already ignores a repeated write, since `--accept-older` repeats them too.
+One thing was missing: a save let the publisher remove the older version of a file that the job reads back, which the base needs. After a shortcut it now keeps those. So the client must know a shortcut for one, and the leader always tells it.
+
+**On one machine a shortcut is a second, whole restart point** (`launch/restart/points.h`). We first meant to share the stager's two states, but a resumed run writes new files anyway, and the command must know which state counts before it shows a line.
+With two records it simply chooses, by the same rule, and checks the later one's inputs at once. A shortcut there publishes nothing, so an ordinary point follows at the trip's end.
+
 ## Not built
-- **A write since the base bars a shortcut.** A replay from the base would write the file again after it may have been published, and the later state needs staged files that a stop removes. The trip's end is then saved instead. To lift this for the writes before the trip's start, the publisher need only ignore a repeated one.
-- **Restart points** on one machine are written whole, so they have no base to keep.
 - The job's first trip is still saved outright, as it must be if it writes files, and a change after its failure is refused. That loses only the one trip.
 - The simulator's workers make no shortcuts. `tests/faults/test_shortcuts.py` tries them with real processes.

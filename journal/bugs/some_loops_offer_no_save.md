@@ -1,4 +1,4 @@
-# Some loops were not saved within `--save-period` (open with tunables and writes)
+# Some loops were not saved within `--save-period`
 
 **Showed.** A loop of slow `extern` calls that touches no array was never saved, however long it took. The answer is right.
 
@@ -19,10 +19,8 @@ We had foreseen the first and thought it the lesser harm, but missed the other t
 
 **Cost.** An inner loop has one more round for every 20 ms or 256 trips. A loop of one multiplication and one remainder takes a tenth longer; our first strips, which counted in the frame, took twice as long. Of 599 programs, 2 have another plan.
 
-**Open.**
-- A later trip that uses a tunable, or a loop after the last iteration of a program with tunables, is not saved if a file has been written since the last save. Nor does it get a restart point on one machine.
-- Inside another loop, a loop without arrays or externs loses its offer to a reduction that is under way, unless its range is written in numbers. It is nearly always short, and a round in every iteration would cost more.
+**Left.** Inside another loop, a loop without arrays or externs loses its offer to a reduction that is under way, unless its range is written in numbers. It is nearly always short, and a round in every iteration would cost more.
 
-**Test.** `tests/faults/test_saves_in_every_loop.py`, and `test_shortcuts.py`, where the test of a trip that has written a file is expected to fail.
+**Test.** `tests/faults/test_saves_in_every_loop.py` and `test_shortcuts.py`.
 
 **Found by** the test of [another fix](save_period_misses_a_slow_extern.md); the other cases are from [the design's own list](../long-iterations.md).

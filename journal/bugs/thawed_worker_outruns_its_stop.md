@@ -1,4 +1,4 @@
-# A thawed worker outruns its stop (open)
+# A thawed worker outruns its stop
 
 **Found by.** A rerun of an older bug's script.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The worker woke before its node had read of the stop, and ran on to its gate. Thawing only the workers gave 39 iterations every time.
 
-**Fix.** **Not fixed.** One was built and undone: a node noted each tick in the memory that it shares with its workers, and after a gap of 3.5 s no iteration began until it had ticked for a second.
-That passed the test below. But `test_a_machine_that_wakes_puts_no_old_version_over_an_output` needs a thawed worker to go on for two iterations, up to a write. It must first be replaced by one that freezes the worker within the iteration that writes.
+**Fix.** At each tick a node gives its workers a lease of 3.5 s, in the memory that they share. Without one they begin no iteration. After so long a gap the node first ticks for 1.3 s, in which it looks at the job's directory.
+A thawed worker still ends the iteration that it is in.
 
-**Test.** In `tests/launch/test_sleepers.py`: `test_workers_that_thaw_before_their_nodes_wait_for_them`, expected to fail.
+`test_a_machine_that_wakes_puts_no_old_version_over_an_output` knew that its thawed worker had written when that came to the iteration after the next. It now has a mark right after the write.
+
+**Test.** `test_workers_that_thaw_before_their_nodes_wait_for_them` in `tests/launch/test_sleepers.py`.

@@ -104,7 +104,6 @@ void Executor::take_step() {
   if (worker_.inputs.has_postponed() && !only_prepares_readings(step))
     worker_.inputs.hash_postponed();
   std::visit([this](const auto& action) { execute(action); }, step.action);
-  has_written_since_save_ |= std::holds_alternative<plan::Write>(step.action);
   if (step.effort && takes_snapshots_) add_effort(worker_, step);
   if (is_survey_) note_storage(worker_);
 }
@@ -229,7 +228,7 @@ void Executor::save_if_overdue(const plan::Iteration& iteration) {
   Progress& progress = worker_.progress;
   std::optional<job::Point> shortcut;
   if (!heeds_the_clock(progress, iteration)) {
-    if (has_written_since_save_ || !may_take_shortcut(progress, iteration)) return;
+    if (!may_take_shortcut(progress, iteration)) return;
     shortcut = worker_.host.next_shortcut(progress.iterations);
     if (!shortcut) return;
   }
@@ -257,7 +256,6 @@ void Executor::save_here(const plan::Iteration& iteration) {
 
 void Executor::execute(const plan::Members& members) {
   worker_.seals.note_members();
-  has_written_since_save_ = true;
   worker_.loops.run_step(members);
   if (worker_.frame.get<bool>(members.done)) make_due_changes();
 }
@@ -306,7 +304,6 @@ job::Snapshot Executor::begin_save(const plan::Iteration& iteration) {
   job::Snapshot snapshot = take_snapshot(worker_, iteration);
   snapshot.trip_start = trip_start_;
   snapshot.changes_made = worker_.changes.size();
-  has_written_since_save_ = false;
   worker_.seals.cover(snapshot, iteration);
   if (worker_.retained) worker_.retained->note_save(worker_);
   return snapshot;

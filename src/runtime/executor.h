@@ -106,7 +106,6 @@ class Executor {
   const bool forgets_ = forgets_all();
   std::size_t changes_made_ = 0;
   std::optional<job::Place> trip_start_;
-  bool has_written_since_save_ = false;  // Or run members, which may have.
   job::LastTrip trip_;
   plan::StepId current_;
   std::optional<plan::StepId> last_in_bands_;       // The sweeps up to there have run already.

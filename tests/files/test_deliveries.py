@@ -380,7 +380,7 @@ def test_datasets_that_others_add_are_kept_also_through_a_recovery(machines, add
     assert datasets(machines.data / "u.h5") == {"picks": 7, "u": 119}
 
 
-REWRITING = 'var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == first or k == 60 or k == 160 { write u to "u.npy" } }'
+REWRITING = 'var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == first or k == 60 or k == 160 { write u to "u.npy"; assert held(1000 + k) == 0 } }'
 
 
 @pytest.mark.parametrize("first", [10, 60])
@@ -412,11 +412,11 @@ def test_a_machine_that_wakes_puts_no_old_version_over_an_output(machines, sleep
     machines.kill_submitter()
     machines.submit(*options)
 
-    (machines.pace.folder / "reached-62").unlink()
+    (machines.pace.folder / "reached-1060").unlink()
     workers = {worker["pid"] for worker in sleeper["workers"]}
     for pid in workers:
         os.kill(pid, signal.SIGCONT)
-    wait_until(lambda: machines.pace.has_reached(62) or workers <= machines.pace.workers_that_left(), "its write")
+    wait_until(lambda: machines.pace.has_reached(1060) or workers <= machines.pace.workers_that_left(), "its write")
     os.killpg(sleeper["pid"], signal.SIGKILL)
     machines.pace.release(240)
     machines.finish()

@@ -35,7 +35,21 @@ def test_one_whose_change_came_too_late_sees_it_made_by_another(held, tessel):
     assert second.wait().stdout == "total 240\ntotal 1200\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/thawed_worker_outruns_its_stop.md")
+def test_it_does_not_take_up_a_job_that_has_been_stopped_meanwhile(held, tessel):
+    held.write('tunable limit = 60\nvar u: [0..4] int\niterate k in 0..limit { u += 1 }\nprint "total", sum(u)\nassert held(max(u)) == 0')
+    first = held.submit(*SIMULATED)
+    wait_until(lambda: first.stdout, "the line")
+    second = held.submit(*SIMULATED, "--set", "limit=300")
+    wait_until(lambda: "attached" in second.stderr, "the change")
+    send([second.pid], signal.SIGSTOP)
+    held.allow()
+    assert first.wait().stdout == "total 240\n"
+    tessel("stop", "job")
+    send([second.pid], signal.SIGCONT)
+    assert second.wait(75).stdout == "total 240\n"
+    assert held.submit(*SIMULATED).wait().stdout == "total 1200\n"
+
+
 def test_workers_that_thaw_before_their_nodes_wait_for_them(held):
     run = held.submit_and_join()
     held.run_to(60)

@@ -49,6 +49,13 @@ bool Shortcut::is_on_the_way(std::span<const job::Change> changes, std::uint64_t
   return changes.size() <= changes_made || !changes[changes_made].is_due_at(trip_start);
 }
 
+std::optional<Point> next_shortcut(Point last, std::int64_t iteration) {
+  const Point first(iteration, Point::kFirstShortcut);
+  if (first > last) return first;
+  if (iteration < last.iteration || !last.is_shortcut()) return std::nullopt;
+  return Point(iteration, last.interim + 1);
+}
+
 void make_shortcut(job::Snapshot& snapshot, const Shortcut& shortcut, const Stager& stager) {
   for (job::Snapshot::Image& image : snapshot.images) {
     Contents contents{shortcut};

@@ -3,8 +3,8 @@
 // A **shortcut** is a checkpoint that keeps all the pieces of the last ordinary one, its **base**,
 // and has the later state beside them. To lines, files and changes it is a save of the end of the
 // last iteration, since a replay from the base leads there. The later state only spares work, and
-// is dropped if a change falls before it, or an input may have been mended. No file may have been
-// written in between.
+// is dropped if a change falls before it, or an input may have been mended. A replay from the base
+// repeats its writes, which the publisher ignores.
 //
 //   base          iteration N ends        shortcut
 //     |------------------|--------------------|-----------> the trip
@@ -33,6 +33,9 @@ struct Shortcut {
   /// Whether a job with these changes and doubts still comes to the later state.
   bool is_on_the_way(std::span<const job::Change> changes, std::uint64_t its_doubts) const;
 };
+
+/// Where a worker whose last snapshot is `last` can make one, after so many iterations.
+std::optional<Point> next_shortcut(Point last, std::int64_t iteration);
 
 /// Leaves what `stager` must store beside the base.
 void make_shortcut(job::Snapshot& snapshot, const Shortcut& shortcut, const Stager& stager);

@@ -104,7 +104,8 @@ void Stager::stage(Point point, const job::Snapshot& snapshot, Node& node,
                    std::uint64_t allowance) {
   std::map<Key, Known> now_known;
   std::vector<Part> base;
-  if (point.is_shortcut()) {
+  const auto is_list = [](const job::Snapshot::Piece& one) { return one.key == kFirstShortcutKey; };
+  if (point.is_shortcut() && std::ranges::any_of(snapshot.images.front().pieces, is_list)) {
     for (const auto& [key, known] : known_) {
       if (is_of_shortcut(key.second)) continue;
       now_known[key] = known;

@@ -45,7 +45,7 @@ class Stager {
   /// Packs, checksums and posts the pieces that have changed. The last checkpoint must have been
   /// saved. Optional pieces are left out if they are more than a few, except for about `allowance`
   /// bytes of those that the last snapshot had too.
-  /// At a shortcut, those of the last ordinary checkpoint stay too.
+  /// If the snapshot has been made a shortcut, those of the last ordinary checkpoint stay too.
   void stage(Point point, const job::Snapshot& snapshot, Node& node, std::uint64_t allowance = 0);
   /// Whether the last checkpoint has that piece, with those bytes.
   bool has_stored(int tile, const job::Snapshot::Piece& piece) const;

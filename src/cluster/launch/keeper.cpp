@@ -158,7 +158,7 @@ class Keeper {
                   hear(hears::News{event.kind});
                   writer_.note_stake(event);
                   writer_.event(to_event(event, request_.job.tiles));
-                  publishing_.note_saved(writer_.state().saved);
+                  publish_saved();
                 },
             .on_lines =
                 [this](const std::vector<std::string>& lines) {
@@ -229,7 +229,12 @@ class Keeper {
   void progress(std::int64_t iteration, std::int64_t saved) {
     hear(hears::Progress{});
     writer_.progress(iteration, saved);
-    publishing_.note_saved(writer_.state().saved);
+    publish_saved();
+  }
+
+  void publish_saved() {
+    const bool is_shortcut = client_ && client_->watcher().last_save().is_shortcut();
+    publishing_.note_saved({writer_.state().saved, is_shortcut ? job::Point::kFirstShortcut : 0});
   }
 
   void on_exit(const std::string& name, ProcessEnd how, const std::string& last_words) {

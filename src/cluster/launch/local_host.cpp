@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/job/caller.h"
+#include "cluster/checkpoint/shortcut.h"
 #include "cluster/launch/ledger.h"
 #include "cluster/node/workers/worker_messages.h"
 
@@ -32,7 +33,9 @@ LocalHost::LocalHost(const node::WorkerStart& start, job::Caller* caller,
       workers_(job.processes),
       may_go_on_(job.may_go_on),
       points_(points),
-      whereabouts_(whereabouts) {}
+      whereabouts_(whereabouts),
+      closing_(points ? points->lines_since_iteration() : job::ClosingLines{}),
+      stored_(points ? points->latest().point() : job::Point()) {}
 
 std::optional<std::vector<job::SavedImage>> LocalHost::restore() {
   if (!points_ || points_->latest().is_start()) return std::nullopt;
@@ -118,6 +121,10 @@ void LocalHost::save_interim(job::Point point, const std::function<job::Snapshot
   store(points_->board().obey_at(rank_, point), snapshot);
 }
 
+std::optional<job::Point> LocalHost::next_shortcut(std::int64_t iteration) const {
+  return checkpoint::next_shortcut(stored_, iteration);
+}
+
 bool LocalHost::is_save_overdue() const { return points_ && points_->board().is_overdue(rank_); }
 
 void LocalHost::finished(const job::Summary& summary) {
@@ -130,17 +137,21 @@ void LocalHost::store(const checkpoint::CheckpointId& point,
                       const std::function<job::Snapshot()>& snapshot) {
   const auto began = std::chrono::steady_clock::now();
   const auto on_large_file = std::signal(SIGXFSZ, SIG_IGN);
-  std::string error;
+  stored_ = point.point();
+  says::Stored stored{.since_iteration = closing_};
   try {
     if (!tile_writer_ || tile_writer_->epoch() != point.epoch)
       tile_writer_.emplace(points_->path(), checkpoint::CopyName{point.epoch, tiles_}, workers_);
-    tile_writer_->write(point.point(), snapshot());
+    const job::Snapshot state = snapshot();
+    stored.trip_start = state.trip_start;
+    tile_writer_->write(stored_, state);
   } catch (const WorldError& trouble) {
-    error = trouble.what();
+    stored.error = trouble.what();
     tile_writer_.reset();
   }
   std::signal(SIGXFSZ, on_large_file);
-  node::tell(channel_, says::Stored{error, (std::chrono::steady_clock::now() - began) / 1ns});
+  stored.took_ns = (std::chrono::steady_clock::now() - began) / 1ns;
+  node::tell(channel_, stored);
 }
 
 }  // namespace tessel::launch

@@ -49,6 +49,7 @@ class LocalHost final : public job::Host {
                      const std::function<void()>&) override;
   void save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,
                     const std::function<void()>&) override;
+  std::optional<job::Point> next_shortcut(std::int64_t iteration) const override;
   bool is_save_overdue() const override;
   void note_trip(const job::LastTrip& trip) override;
   void finished(const job::Summary& summary) override;
@@ -66,6 +67,7 @@ class LocalHost final : public job::Host {
   const RestartPoints* points_;
   job::Whereabouts& whereabouts_;
   job::ClosingLines closing_;  // Those since the last iteration ended.
+  job::Point stored_;          // Where it last tried to make a restart point, or resumed.
   std::optional<TileWriter> tile_writer_;
   std::string last_folder_;
   std::chrono::steady_clock::time_point next_report_;

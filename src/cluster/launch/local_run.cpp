@@ -296,7 +296,8 @@ class LocalRun {
   }
 
   void publish_saved() try {
-    if (!has_point() || writer_.has_lost_directory()) return;
+    if (!has_point() || points_->latest().point().is_shortcut() || writer_.has_lost_directory())
+      return;
     outputs_.publish_saved(points_->latest().point());
     points_->forget_published();
   } catch (const UserError& error) {
@@ -340,11 +341,22 @@ class LocalRun {
   /// The workers have a few seconds to end their iteration, for one more restart point.
   void stop() {
     if (last_point_) return;
+    if (points_) note_stop();
     if (outcome_ || !points_ || !points_->order()) return stop_now();
     keep_build();
     last_point_ = loop_.after(5s, [this] {
       last_point_ = loop_.after(points_->is_being_written() ? 10min : 0min, [this] { stop_now(); });
     });
+  }
+
+  /// The job may finish first. The command must then not take it up again for a late change.
+  void note_stop() try {
+    const life::Book book = node::book_in(request_.job_folder);
+    if (job_.may_go_on && !writer_.has_lost_directory() &&
+        !book.state().is_stop_asked(request_.run))
+      book.add(request_.run, life::StopAsked{}, Durability::cached);
+  } catch (const std::runtime_error&) {
+    // It stops all the same.
   }
 
   /// A second Ctrl-C does not wait for that.

@@ -245,8 +245,8 @@ void Publishing::hear(const std::vector<job::Output>& writes) {
   start_task();
 }
 
-void Publishing::note_saved(std::int64_t iteration) {
-  saved_ = iteration;
+void Publishing::note_saved(job::Point point) {
+  saved_ = point;
   start_task();
 }
 
@@ -313,10 +313,10 @@ bool Publishing::publish_at_end(Outcome& outcome) {
     return false;
   }
   const bool has_failed = outcome.status != ExitStatus::try_later;
-  const job::Point saved = std::max<job::Point>(saved_, outcome.saved.point());
+  const job::Point saved = std::max(saved_, outcome.saved.point());
   // A job without a name loses its directory if it fails before it has saved.
   if (request_.saves() && !(request_.is_unnamed && has_failed && saved == 0))
-    publisher_.publish(saved.iteration, Merging::now);
+    publisher_.publish(saved, Merging::now);
   else
     publisher_.publish_unsaved();
   if (!has_failed) return true;

@@ -58,7 +58,7 @@ class Publishing {
 
   void hear(const std::vector<job::Output>& writes);
   /// Also now and then without news, since that is when trouble and merges are looked at again.
-  void note_saved(std::int64_t iteration);
+  void note_saved(job::Point point);
   void note_held(const job::HeldWrites& held);
 
   /// For before it hears of anything.
@@ -87,7 +87,7 @@ class Publishing {
   std::string job_;
   std::set<std::string> stages_heard_, places_;  // The latter: the directories of those.
   std::map<std::int64_t, job::Output> heard_;    // The last write of each series.
-  std::int64_t saved_ = 0;
+  job::Point saved_;
   bool is_busy_ = false, has_news_ = false;
   std::string trouble_, mistake_;
   net::Clock::time_point retry_at_;

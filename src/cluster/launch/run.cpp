@@ -158,6 +158,11 @@ class Visit {
       viewer_->read_log();
       return Outcome{ExitStatus::try_later, ledger_.state().value_or(RunState{}).reason};
     }
+    if (lock_ && has_come_too_late_ && is_stopped_short_of_a_change())
+      return Outcome{ExitStatus::try_later,
+                     "stopped at the job's end, before a change to its tunables was made; the same "
+                     "command makes it",
+                     true};
     // Its keeper could start no node, and would stand in the way of the next allocation's.
     if (lock_ && request_.joins_batch_job && !live_status(ledger_) &&
         !(viewer_ && ledger_.finished_as())) {
@@ -205,6 +210,7 @@ class Visit {
         facts.changes_made() == std::ssize(facts.tunings))
       return outcome;
     shown_bytes_ = facts.lasting->bytes;
+    has_come_too_late_ = true;
     lock_.close();
     return std::nullopt;
   }
@@ -224,6 +230,13 @@ class Visit {
     shown_bytes_ = shown_bytes;
     viewer_.reset();
     has_attached_ = false;
+    has_come_too_late_ = true;
+  }
+
+  bool is_stopped_short_of_a_change() const {
+    const life::JobState facts = ledger_.book().state();
+    return facts.finish && facts.is_stop_asked(facts.run) &&
+           facts.changes_made() < std::ssize(facts.tunings);
   }
 
   void attach(const Json& running) {
@@ -368,6 +381,7 @@ class Visit {
   std::optional<Viewer> viewer_;      // Once it has followed a keeper.
   bool has_attached_ = false;         // To a job that was running when the command began.
   bool was_resumed_ = false;          // Nodes of an earlier run may still be at work.
+  bool has_come_too_late_ = false;    // It has seen the job finish before a change was made.
   std::int64_t awaited_changes_ = 0;  // Its own, and all before that.
   std::int64_t shown_bytes_ = 0;      // Of the log, by an earlier viewer.
 };

@@ -147,6 +147,7 @@ void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::B
   Board& board = *epoch_->board;
   board.post_gate(begin.gate);
   board.post_reception(reception_);
+  renew_lease();
   for (int index = 0; index < count; ++index) board.vitals(index).iteration = from.iteration;
 
   auto memory =
@@ -292,11 +293,25 @@ void Crew::fail(Kind kind, std::string text) {
 
 void Crew::tick() {
   if (!epoch_) return;
+  renew_lease();
   flush_lines();
   epoch_->gauges.tick(epoch_->board && epoch_->job.saves &&
                       epoch_->board->gate().holds(iteration()));
   watch_disk();
   if (epoch_) watch_archive();
+}
+
+/// A node that has slept looks at the job's directory within a second, and then knows of any stop.
+void Crew::renew_lease() {
+  namespace ticks = protocol::ticks;
+  const auto now = std::chrono::steady_clock::now();
+  constexpr auto kLease = ticks::sleep * protocol::kTickLength;
+  if (now - std::exchange(epoch_->last_tick, now) >= kLease)
+    epoch_->ticks_to_wake = ticks::second + ticks::heartbeat;
+  if (epoch_->ticks_to_wake > 0)
+    --epoch_->ticks_to_wake;
+  else if (epoch_->board)
+    epoch_->board->post_lease(now + kLease);
 }
 
 /// This takes a core from some worker for about a millisecond, and all workers wait for that one.

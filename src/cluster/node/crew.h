@@ -90,6 +90,8 @@ class Crew final : public protocol::Crew {
     net::Wait next_look;
     std::int64_t looks = 0, iteration_at_look = 0;
     int blocked_s = 0;
+    std::chrono::steady_clock::time_point last_tick = std::chrono::steady_clock::now();
+    int ticks_to_wake = 0;
   };
 
   WorkerOrder order_for(const checkpoint::CheckpointId& from, const protocol::Begin& begin) const;
@@ -100,6 +102,7 @@ class Crew final : public protocol::Crew {
   void take_line(says::Line line);
   void flush_lines();
   void fail(protocol::Fault::Kind kind, std::string text);
+  void renew_lease();
   void look_around_each_second();
   void watch_workers();
   void watch_for_stalls();

@@ -140,7 +140,7 @@ void Leader::release(const Report& recorded) {
   // Members may need many saves a second, so those within one iteration are told once a period.
   const bool is_due = since_announcement_ >= job_.save_period_s * ticks::second;
   clients_.tell_saved({saved_->iteration, roster().epoch.number, record().generation,
-                       is_due || last_commit_ ? saved_->interim : 0});
+                       is_due || last_commit_ || saved_->is_shortcut() ? saved_->interim : 0});
   if (is_due && saved_->iteration == gate_.saved && *saved_ > gate_.saved_point())
     clients_.tell({.kind = Event::Kind::saved, .iteration = saved_->iteration, .is_interim = true});
   clients_.note_released(*saved_);

@@ -92,6 +92,7 @@ class Watcher {
   bool wants_last_word() const;
   /// That has appeared in the job's directory since this client started.
   void saw_last_word(LastWord word);
+  job::Point last_save() const { return diary_.latest().witnessed.point(); }
   /// Workers of an earlier one have been given up.
   std::uint32_t generation() const { return diary_.latest().witnessed.generation; }
 

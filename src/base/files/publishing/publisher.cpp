@@ -226,14 +226,15 @@ void Publisher::believe(const Entry& entry) {
   ++entries_;
 }
 
-void Publisher::publish(std::int64_t saved, Merging merging) {
+void Publisher::publish(job::Point point, Merging merging) {
   recover();
+  const std::int64_t saved = point.iteration;
   // Not with the save that superseded them: its news may be overtaken by that of going back.
   const bool is_news = std::exchange(saved_, saved) < saved || saved == kAll;
   if (saved > whole_after_) admit_before(saved);
   if (saved == held_.point.iteration && held_.count >= whole_from_) admit_held();
   work(merging);
-  if (!is_news) return;
+  if (!is_news || point.is_shortcut()) return;
   for (const job::Output& write : std::exchange(superseded_, {}))
     if (!is_needed(files_[write.file.path], write)) destinations_.remove(write.file);
 }

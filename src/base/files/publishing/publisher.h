@@ -168,7 +168,8 @@ class Publisher {
   /// Reads the log, and settles its last entry. The others do that too, when they need to.
   void recover();
   /// Publishes the writes that came before that iteration's end, but for those that wait.
-  void publish(std::int64_t saved, Merging merging = Merging::when_due);
+  /// After a shortcut the job may go back to its base, so all that it could read back stays.
+  void publish(job::Point point, Merging merging = Merging::when_due);
   /// For a job that cannot resume, and ends early: the same for all.
   void publish_unsaved();
   /// Those that it has heard of, and that no save covers.

@@ -35,9 +35,15 @@ checkpoint::CheckpointId RestartBoard::order(checkpoint::Epoch epoch) const {
   Line& order = lines_.front();
   order.iteration = kComing;
   order.point.epoch = epoch;
+  order.overdue_from = std::chrono::steady_clock::time_point::max();
   order.given = std::chrono::steady_clock::now();
   order.iteration = furthest() + 1;
   return {epoch, order.iteration};
+}
+
+void RestartBoard::urge() const {
+  auto& from = lines_.front().overdue_from;
+  from = std::min(from.load(), std::chrono::steady_clock::now() + std::chrono::seconds(1));
 }
 
 std::optional<checkpoint::CheckpointId> RestartBoard::end_iteration(int worker,
@@ -55,8 +61,7 @@ std::optional<checkpoint::CheckpointId> RestartBoard::end_iteration(int worker,
 
 bool RestartBoard::is_overdue(int worker) const {
   if (!lines_[0].was_consulted) lines_[0].was_consulted = true;
-  return !has_obeyed(worker) &&
-         std::chrono::steady_clock::now() - lines_[0].given.load() > std::chrono::seconds(1);
+  return !has_obeyed(worker) && std::chrono::steady_clock::now() > lines_[0].overdue_from.load();
 }
 
 checkpoint::CheckpointId RestartBoard::obey_at(int worker, job::Point point) const {

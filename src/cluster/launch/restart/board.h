@@ -29,10 +29,13 @@ class RestartBoard {
   bool have_all_ended(std::int64_t iteration) const;
   /// Names the one after the furthest. The last order must have been carried out.
   checkpoint::CheckpointId order(checkpoint::Epoch epoch) const;
+  /// From now on that order may become overdue.
+  void urge() const;
 
   /// Returns the restart point that the worker is to make now, if any.
   std::optional<checkpoint::CheckpointId> end_iteration(int worker, std::int64_t iteration) const;
-  /// Whether an order has waited long for an iteration's end, and this worker has yet to obey it.
+  /// Whether an urged order has waited long for an iteration's end, and this worker has yet to obey
+  /// it.
   bool is_overdue(int worker) const;
   /// The workers have agreed to obey it at this interim point instead.
   checkpoint::CheckpointId obey_at(int worker, job::Point point) const;
@@ -44,6 +47,7 @@ class RestartBoard {
     std::atomic<std::int64_t> iteration;
     /// When the order was given; for a worker, the last that it has obeyed.
     std::atomic<std::chrono::steady_clock::time_point> given;
+    std::atomic<std::chrono::steady_clock::time_point> overdue_from;  // Of the order.
     checkpoint::CheckpointId point;   // The order has only the epoch.
     std::atomic<bool> was_consulted;  // The order, by `is_overdue`.
   };

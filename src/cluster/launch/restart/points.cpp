@@ -17,7 +17,7 @@
 namespace tessel::launch {
 namespace {
 
-constexpr char kRecord[] = "point", kLast[] = "last", kLines[] = "lines";
+constexpr char kRecord[] = "point", kLast[] = "last", kShortcut[] = "shortcut", kLines[] = "lines";
 constexpr char kEnded[] = "restart.ended";
 /// However short the period, a job computes for so many times as long as a point took.
 constexpr int kLeastWorkPerPoint = 10;
@@ -30,22 +30,30 @@ void expect_intact(bool is_intact, const std::string& path) {
   if (!is_intact) throw UserError(path + " is damaged");
 }
 
-/// With its paths as they are now.
-RestartPoint read_point(const OwnFolder& job_folder, std::uint64_t terms) {
-  const OwnFolder folder = job_folder.make_folder(RestartPoints::kFolder);
-  const auto record = decode_sealed<std::pair<std::uint64_t, std::string>>(
-      folder.read(folder.has(kRecord) ? kRecord : kLast).value_or(""));
+template <class Record>
+Record read_record(const OwnFolder& folder, const char* name, std::uint64_t terms) {
+  const auto record =
+      decode_sealed<std::pair<std::uint64_t, std::string>>(folder.read(name).value_or(""));
   expect_intact(record.has_value(), folder.path(kRecord));
   if (record->first != terms)
     throw Refusal(
         fmt::format("the restart point in {} is of another program, build, parameter or option. "
                     "Undo that to go on from it, or choose another --job",
                     folder.path()));
-  RestartPoint point = encoding::decode<RestartPoint>(record->second).value();
+  return encoding::decode<Record>(record->second).value();
+}
+
+RestartPoint with_present_paths(RestartPoint point, const OwnFolder& job_folder) {
   const files::Relocation moved = node::relocation_in(job_folder);
   point.inputs = moved(point.inputs);
   for (auto& [name, kept] : point.kept) kept.file.path = moved(kept.file.path);
   return point;
+}
+
+RestartPoint read_point(const OwnFolder& job_folder, std::uint64_t terms) {
+  const OwnFolder folder = job_folder.make_folder(RestartPoints::kFolder);
+  return with_present_paths(
+      read_record<RestartPoint>(folder, folder.has(kRecord) ? kRecord : kLast, terms), job_folder);
 }
 
 std::string lines_of(const RestartPoint& point, const OwnFolder& folder) {
@@ -55,8 +63,7 @@ std::string lines_of(const RestartPoint& point, const OwnFolder& folder) {
 }
 
 /// Throws a UserError that says why the job cannot go on from it, if it cannot.
-RestartPoint checked_point(const Request& request) {
-  RestartPoint point = read_point(*request.job_folder, portable_terms_hash(request));
+void check(const RestartPoint& point, const Request& request) {
   if (const job::Inputs changed = changed_among(point.inputs, request); !changed.empty())
     throw UserError(changed.begin()->second.description() + " has changed");
   const job::Changes changes = life::changes_in(node::book_in(request.job_folder));
@@ -71,7 +78,6 @@ RestartPoint checked_point(const Request& request) {
   for (const auto& [name, kept] : point.kept)
     expect_intact(files::hash_of(own.path(name)) == kept.hash, own.path(name));
   lines_of(point, own);
-  return point;
 }
 
 void remove_folder(const OwnFolder& job_folder) {
@@ -94,13 +100,16 @@ RestartPoints::RestartPoints(const Request& request, const job::Job& job, LocalO
       terms_(portable_terms_hash(request)),
       period_(request.save_period),
       board_(job.processes) {
-  if (is_one_in(*job_folder_)) resume();
-  inputs_.merge(node::InputList(job_folder_).read());
-  if (!request.tunables.empty()) {
-    const job::Place shown = life::beyond_all_shown(Frontier(job_folder_), outputs_.publisher());
-    changes_ = life::place_changes(node::book_in(job_folder_), shown.from(latest_.id.point()));
+  const bool resumes = is_one_in(*job_folder_);
+  if (resumes) {
+    latest_ = read_point(*job_folder_, terms_);
+    find_shortcut();
   }
-  epoch_ = {latest_.id.epoch.number + 1};
+  epoch_ = {latest().epoch.number + 1};
+  if (!request.tunables.empty()) place_changes();
+  if (resumes && !shortcut_) folder().remove(kShortcut);
+  if (resumes) resume(shortcut_ ? shortcut_->point : latest_);
+  inputs_.merge(node::InputList(job_folder_).read());
   due_ = Clock::now() + period_;
 }
 
@@ -119,7 +128,7 @@ bool RestartPoints::has_had_one(const OwnFolder& job_folder) {
 }
 
 void RestartPoints::require_use(const Request& request) try {
-  checked_point(request);
+  check(read_point(*request.job_folder, portable_terms_hash(request)), request);
 } catch (const Untrusted&) {
   throw;
 } catch (const UserError& reason) {
@@ -160,19 +169,41 @@ void RestartPoints::recall_last(const OwnFolder& job_folder) {
   own->sync();
 }
 
-void RestartPoints::resume() {
-  latest_ = read_point(*job_folder_, terms_);
-  earlier_lines_ = lines_of(latest_, folder());
-  changes_made_ = latest_.changes.size();
-  inputs_ = latest_.inputs;
+void RestartPoints::find_shortcut() try {
+  if (!folder().has(kShortcut)) return;
+  auto found = read_record<RestartShortcut>(folder(), kShortcut, terms_);
+  found.point = with_present_paths(std::move(found.point), *job_folder_);
+  if (found.base != latest_.id) return;
+  check(found.point, request_);
+  shortcut_ = std::move(found);
+} catch (const std::runtime_error&) {
+  return;  // Its base leads there too, unless an input has been mended.
+}
+
+void RestartPoints::place_changes() {
+  const job::Place shown = life::beyond_all_shown(Frontier(job_folder_), outputs_.publisher());
+  changes_ = life::place_changes(node::book_in(job_folder_), shown.from(latest().point()));
+  if (!shortcut_) return;
+  const std::size_t next = shortcut_->point.changes.size();
+  if (next < changes_.size() && changes_[next].is_due_at(shortcut_->trip_start)) shortcut_.reset();
+}
+
+job::ClosingLines RestartPoints::lines_since_iteration() const {
+  return shortcut_ ? shortcut_->since_iteration : job::ClosingLines{};
+}
+
+void RestartPoints::resume(RestartPoint& point) {
+  earlier_lines_ = lines_of(point, folder());
+  changes_made_ = point.changes.size();
+  inputs_ = point.inputs;
   const job::Inputs listed = node::InputList(job_folder_).read();
   for (const auto& [name, input] : inputs_)
     if (!listed.contains(name)) node::InputList(job_folder_).add(input);
-  last_line_ = latest_.last_line;
-  written_bytes_ = latest_.line_bytes;
+  last_line_ = point.last_line;
+  written_bytes_ = point.line_bytes;
   hash_of_lines_.add(earlier_lines_);
 
-  for (auto& [name, kept] : latest_.kept) {
+  for (auto& [name, kept] : point.kept) {
     job::StagedFile& file = kept.file;
     file.stage = files::stage_name(job_.name, job_.secret, file.path);
     const files::Stage stage = files::Stage::make(file);
@@ -223,27 +254,43 @@ void RestartPoints::write_lines() {
 }
 
 bool RestartPoints::order() {
-  if (next_) return true;
-  if (!board_.is_heeded() && latest_.id.is_start() && !is_due()) return false;
+  if (next_) {
+    board_.urge();
+    return true;
+  }
+  if (!board_.is_heeded() && latest().is_start() && !is_due()) return false;
   try {
     remove_the_rest();
   } catch (const WorldError& error) {
     give_up_for_now(error.what());
     return false;
   }
-  next_ = {.point = {.id = board_.order(epoch_), .processes = job_.processes}};
+  order_patiently();
+  board_.urge();
   return true;
+}
+
+void RestartPoints::order_patiently() {
+  next_ = {.point = {.id = board_.order(epoch_), .processes = job_.processes}};
 }
 
 bool RestartPoints::hear(int rank, const node::says::Stored& stored) {
   const Clock::time_point began = Clock::now();
   Attempt& next = next_.value();
   if (next.error.empty()) next.error = stored.error;
-  if (rank == 0) next.point.id = board_.made();
+  if (rank == 0) {
+    next.point.id = board_.made();
+    next.by_rank_0 = stored;
+  }
   const bool is_last = ++next.answers == job_.processes;
   try {
     if (rank == 0 && next.error.empty()) add_files_and_lines(next.point);
-    if (is_last && next.error.empty()) record(std::move(next.point));
+    if (is_last && next.error.empty()) {
+      if (next.point.id.point().is_shortcut())
+        record_shortcut(next);
+      else
+        record(std::move(next.point));
+    }
   } catch (const std::runtime_error& error) {
     next.error = error.what();
   }
@@ -251,7 +298,9 @@ bool RestartPoints::hear(int rank, const node::says::Stored& stored) {
   if (!is_last) return false;
   due_ = Clock::now() + std::max(period_, kLeastWorkPerPoint * next.took);
   if (!next.error.empty()) give_up_for_now(next.error);
+  const bool is_shortcut = next.error.empty() && shortcut_;
   next_.reset();
+  if (is_shortcut) order_patiently();  // The outputs wait for an ordinary point.
   return true;
 }
 
@@ -269,7 +318,8 @@ void RestartPoints::add_files_and_lines(RestartPoint& point) {
 
   outputs_.note_snapshot();
   for (const job::StagedFile& file : outputs_.needed_files()) {
-    if (const auto earlier = latest_.kept.find(file.name); earlier != latest_.kept.end()) {
+    const auto& kept = latest_.kept.contains(file.name) ? latest_.kept : newest().kept;
+    if (const auto earlier = kept.find(file.name); earlier != kept.end()) {
       point.kept.insert(*earlier);
       continue;
     }
@@ -286,7 +336,31 @@ void RestartPoints::record(RestartPoint point) {
   if (latest_.id.is_start()) sync_ancestors(own.path());
   own.replace(kRecord, encode_sealed(std::pair(terms_, encoding::encode(point))));
   latest_ = std::move(point);
+  shortcut_.reset();
   remove_the_rest();
+}
+
+void RestartPoints::record_shortcut(Attempt& attempt) {
+  const OwnFolder own = folder();
+  if (!own.has(kRecord)) record_start();
+  const job::Place earlier_start = shortcut_ ? shortcut_->trip_start : job::Place{};
+  RestartShortcut shortcut{std::move(attempt.point), latest_.id,
+                           attempt.by_rank_0.trip_start.value_or(earlier_start),
+                           attempt.by_rank_0.since_iteration};
+  own.sync();
+  own.replace(kShortcut, encode_sealed(std::pair(terms_, encoding::encode(shortcut))));
+  shortcut_ = std::move(shortcut);
+  // A copy has room for two points, so the next would overwrite the base.
+  if (epoch_ == latest_.id.epoch) ++epoch_.number;
+  remove_the_rest();
+}
+
+/// The base of a shortcut that comes before any other point.
+void RestartPoints::record_start() {
+  const OwnFolder own = folder();
+  sync_ancestors(own.path());
+  latest_.hash_of_lines = hash_text("");
+  own.replace(kRecord, encode_sealed(std::pair(terms_, encoding::encode(latest_))));
 }
 
 /// Workers that did write their tiles would take them for recorded, so all begin new files.
@@ -304,14 +378,19 @@ void RestartPoints::give_up_for_now(const std::string& error) {
 
 void RestartPoints::remove_the_rest() const {
   std::set<std::string> needed{kRecord, kLines};
-  for (int rank = 0; rank < latest_.processes; ++rank)
-    needed.insert(copy_of(latest_, rank, job_.tiles).file_name());
+  if (shortcut_) needed.insert(kShortcut);
+  for (const RestartPoint* point : {&latest_, &newest()}) {
+    for (int rank = 0; rank < point->processes; ++rank)
+      needed.insert(copy_of(*point, rank, job_.tiles).file_name());
+    for (const auto& [name, kept] : point->kept) needed.insert(name);
+  }
   const OwnFolder own = folder();
   for (const std::string& name : own.names())
-    if (!needed.contains(name) && !latest_.kept.contains(name)) own.remove(name);
+    if (!needed.contains(name)) own.remove(name);
 }
 
 void RestartPoints::finish() {
+  if (std::exchange(shortcut_, std::nullopt)) remove_the_rest();
   retire(request_);
   latest_ = {};
 }

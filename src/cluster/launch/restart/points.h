@@ -3,9 +3,13 @@
 // the job's directory:
 //
 //   point      the record of the latest, which is replaced once all that it names is synced
+//   shortcut   the record of a later one, inside a trip that a change may have to take again
 //   *.copy     each worker's tiles (tiles.h)
 //   lines      the printed lines
 //   N-*        a second name, or else a copy, of each staged file that is still needed
+//
+// A shortcut only spares work, as on several machines (checkpoint/shortcut.h). It publishes
+// nothing, and is dropped if a change falls before it, or if anything that it rests on is amiss.
 //
 // A job with tunables keeps its last point when it has finished, so that it can go on. The
 // record is then called `last`. Any finished job that has had a point leaves the empty file
@@ -41,6 +45,14 @@ struct RestartPoint {
   TESSEL_FIELDS(id, processes, last_line, line_bytes, hash_of_lines, inputs, kept, changes)
 };
 
+struct RestartShortcut {
+  RestartPoint point;
+  checkpoint::CheckpointId base;
+  job::Place trip_start;
+  job::ClosingLines since_iteration;
+  TESSEL_FIELDS(point, base, trip_start, since_iteration)
+};
+
 /// The command's side.
 class RestartPoints {
  public:
@@ -68,7 +80,9 @@ class RestartPoints {
   const RestartBoard& board() const { return board_; }
   std::filesystem::path path() const { return job_folder_->path(kFolder); }
   /// Its iteration is 0 if there is none.
-  const checkpoint::CheckpointId& latest() const { return latest_.id; }
+  const checkpoint::CheckpointId& latest() const { return newest().id; }
+  /// Those that the latest holds.
+  job::ClosingLines lines_since_iteration() const;
   /// What was printed before the point that this run resumes. It gives that once.
   std::string take_earlier_lines() { return std::exchange(earlier_lines_, {}); }
   std::int64_t last_line() const { return last_line_; }
@@ -78,7 +92,7 @@ class RestartPoints {
   const job::Changes& changes() const { return changes_; }
   /// Returns whether that is news.
   bool note_applied(std::size_t change, std::int64_t iteration);
-  /// Those that follow the latest point.
+  /// Those that follow the latest point that is no shortcut.
   job::ClosingLines later_lines() const;
 
   void note_line(const node::says::Line& line);
@@ -105,13 +119,21 @@ class RestartPoints {
   using Clock = std::chrono::steady_clock;
   struct Attempt {
     RestartPoint point;
+    node::says::Stored by_rank_0;
     int answers = 0;
     std::string error;
     Clock::duration took{};
   };
 
   OwnFolder folder() const { return job_folder_->make_folder(kFolder); }
-  void resume();
+  const RestartPoint& newest() const { return shortcut_ ? shortcut_->point : latest_; }
+  void find_shortcut();
+  void place_changes();
+  void resume(RestartPoint& point);
+  void record_shortcut(Attempt& attempt);
+  void record_start();
+  /// For the end of the iteration under way, however long that takes.
+  void order_patiently();
   void write_lines();
   void add_files_and_lines(RestartPoint& point);
   void record(RestartPoint point);
@@ -128,7 +150,8 @@ class RestartPoints {
   RestartBoard board_;
 
   RestartPoint latest_;
-  checkpoint::Epoch epoch_;  // Of the workers' files.
+  std::optional<RestartShortcut> shortcut_;  // Its base is that.
+  checkpoint::Epoch epoch_;                  // Of the workers' files.
   job::Inputs inputs_;
   job::Changes changes_;
   std::size_t changes_made_ = 0;  // By the workers, so far.

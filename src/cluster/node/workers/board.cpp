@@ -58,7 +58,7 @@ FileDescriptor make_file(int workers) {
 
 struct alignas(64) Board::Notices {
   std::atomic<std::uint64_t> saved;  // The word of a point.
-  std::atomic<std::int64_t> next_save, limit, gate_ns, logged_lines;
+  std::atomic<std::int64_t> next_save, limit, gate_ns, logged_lines, lease_ns;
   std::atomic<std::uint64_t> reception;  // Its offset in the file, where its length comes first.
   std::atomic<std::uint32_t> posts;
   std::atomic<bool> pinned, gate_closed, is_overdue, lanes_closed, copy_is_ready, is_over;
@@ -180,6 +180,14 @@ Staged Board::take_parcel(int worker) {
 void Board::return_slot(int worker, int slot) {
   vitals(worker).lent_slots &= ~(1 << slot);
   wake_workers();
+}
+
+void Board::post_lease(std::chrono::steady_clock::time_point end) {
+  if (notices().lease_ns.exchange(end.time_since_epoch().count()) < now_ns()) wake_workers();
+}
+
+std::chrono::steady_clock::time_point Board::end_of_lease() const {
+  return std::chrono::steady_clock::time_point(std::chrono::nanoseconds(notices().lease_ns));
 }
 
 void Board::post_end() {

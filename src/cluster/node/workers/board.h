@@ -74,6 +74,11 @@ class Board {
   void return_slot(int worker, int slot);
   void close_lanes();
 
+  /// The node posts this while it is awake and up to date. Workers that thaw before it has read of
+  /// a stop then begin no iteration.
+  void post_lease(std::chrono::steady_clock::time_point end);
+  std::chrono::steady_clock::time_point end_of_lease() const;
+
   /// Its workers leave the epoch at their next wait or iteration.
   void post_end();
   const std::atomic<bool>& is_over() const;

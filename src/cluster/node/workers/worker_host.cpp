@@ -96,11 +96,7 @@ void WorkerHost::choose_state_of_shortcut() {
 }
 
 std::optional<job::Point> WorkerHost::next_shortcut(std::int64_t iteration) const {
-  if (!order_.saves) return std::nullopt;
-  const job::Point first(iteration, job::Point::kFirstShortcut);
-  if (first > staged_) return first;
-  if (iteration < staged_.iteration || !staged_.is_shortcut()) return std::nullopt;
-  return job::Point(iteration, staged_.interim + 1);
+  return order_.saves ? checkpoint::next_shortcut(staged_, iteration) : std::nullopt;
 }
 
 void WorkerHost::add_shortcut(job::Snapshot& state) {
@@ -217,6 +213,8 @@ void WorkerHost::end_iteration(std::int64_t iteration,
                                const std::function<void()>& progress) {
   vitals_.iteration = std::max(iteration, order_.from.iteration);
   if (board_.is_over()) throw transport::EpochOver();
+  if (const auto has_lease = [&] { return Clock::now() < board_.end_of_lease(); }; !has_lease())
+    wait_until(has_lease, progress);
   if (!order_.saves) return;
   const double now_s = seconds();
   meter_.end_iteration(now_s);

@@ -61,7 +61,9 @@ struct Reached {
 struct Stored {
   std::string error;
   std::int64_t took_ns = 0;
-  TESSEL_FIELDS(error, took_ns)
+  std::optional<job::Place> trip_start;  // As in job::Snapshot.
+  job::ClosingLines since_iteration;
+  TESSEL_FIELDS(error, took_ns, trip_start, since_iteration)
 };
 struct Read {
   std::vector<job::Input> inputs;
