@@ -55,7 +55,8 @@ Machines balanced(Machines holders, const Machines& line) {
 /// Judges pairs of holders, by their indices.
 class Pairs {
  public:
-  /// How many share a domain, and how many share a third of the line.
+  /// How many share a domain, and how many are less than a third of the line apart. One pair that
+  /// whole machines of a third can cover outweighs all that fall short only by a fraction.
   using Exposure = std::pair<int, int>;
 
   Pairs(const Machines& holders, const Machines& line) : holders_(holders), length_(line.size()) {
@@ -67,8 +68,9 @@ class Pairs {
   Exposure exposure(int one, int other) const {
     if (one == other) return {length_ + 1, 0};  // Worse than all true pairs together.
     const std::string& domain = holders_[one]->domain;
+    const int apart = distance(one, other);
     return {!domain.empty() && domain == holders_[other]->domain,
-            3 * distance(one, other) < length_};
+            apart < length_ / 3 ? length_ + 1 : int(3 * apart < length_)};
   }
   Exposure exposure(const std::vector<int>& partners) const {
     Exposure all;

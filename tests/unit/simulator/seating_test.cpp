@@ -21,6 +21,20 @@ Copies copies_of(const Roster& roster) {
   return copies;
 }
 
+TEST(Seating, NoWishPutsBothCopiesInOneThirdWhereEveryPairFallsShortByAFraction) {
+  std::deque<NodeProfile> profiles;
+  Machines all;
+  for (int i = 0; i < 10; ++i) {
+    const std::string name = "node" + std::to_string(i);
+    all.push_back(&profiles.emplace_back(NodeProfile{.peer = name, .name = name}));
+  }
+  const Machines holders(all.begin() + 4, all.end());
+  for (std::vector<int> wished{0, 1, 2, 3, 4, 5}; std::ranges::next_permutation(wished).found;) {
+    const std::vector<int> partners = choose_partners(holders, all, wished);
+    for (int i = 0; i < 6; ++i) ASSERT_GE(std::abs(partners[i] - i), 3);
+  }
+}
+
 TEST(Seating, ALossMovesLittleMoreThanTheTwoSharesThatWereLost) {
   std::mt19937 random(1);
   for (int count : {2, 3, 4, 5, 6, 7, 8, 9, 16, 33, 136, 500}) {
