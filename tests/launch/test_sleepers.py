@@ -3,7 +3,6 @@
 import signal
 import time
 
-import pytest
 from held import SIMULATED, send
 
 from support import wait_until
