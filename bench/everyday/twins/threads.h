@@ -9,6 +9,8 @@ Twins summary_twins();
 Twins model_twins();
 Twins survey_twins();
 Twins running_twins();
+Twins earthquake_twins();
+Twins science_twins();
 
 /// The value of `name=VALUE` on the command line.
 long param(const std::string& name, long otherwise);
