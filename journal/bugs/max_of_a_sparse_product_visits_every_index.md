@@ -13,8 +13,10 @@ Two cures were rejected. Ignoring the signs gives 0 for -0. Visiting every index
 **Then** `max_at`, `min_at` and `top_k`, which need to know where each zero lies. They take 0 and -0 for a tie, so their indices do not depend on the signs. Those are found with the signs hidden,
 and the input is computed again at each index that gave a zero (`store_picked_elements`). That does know the library's reductions by name.
 
-**Still open.** The sign of `A * x[i] * x[j]` follows both indices, so `max` cannot count its zeros. Nor is there a way for a reduction of your own that sees `index`, or for a `top_k` of more than 64. Add `+ 0` to the input, which hides the sign.
+**Then** `A * x[i] * x[j]`. A factor that is the same along a result's line only turns the signs over, so the zeros are counted without it (`take_sign_of_line`).
 
-**Test.** `tests/sparse/test_extremes_of_products.py`. Its case of two factors is expected to fail.
+**Still open.** The sign of `A * (x[i] - x[j])` takes both indices to find, so `max` cannot count its zeros. Nor is there a way for a reduction of your own that sees `index`, or for a `top_k` of more than 64. Add `+ 0` to the input, which hides the sign.
+
+**Test.** `tests/sparse/test_extremes_of_products.py`. Its case of a factor that follows both indices is expected to fail.
 
 **Found by** a search.

@@ -22,9 +22,13 @@ def test_nor_one_that_gives_places(tessel, picked):
     assert tessel("run", tessel.write(text), "-n", 1).stdout == "3 3\n"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/max_of_a_sparse_product_visits_every_index.md")
 def test_nor_two_factors(tessel):
     assert tessel("run", tessel.write(PROGRAM.replace("* x[j]", "* x[j] * x[i]")), "-n", 1).stdout == "3 3\n"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/max_of_a_sparse_product_visits_every_index.md")
+def test_nor_a_factor_that_follows_both_indices(tessel):
+    assert tessel("run", tessel.write(PROGRAM.replace("* x[j]", "* (x[j] + 2 * x[i] - 2)")), "-n", 1).stdout == "3 3\n"
 
 
 def test_a_picked_zero_has_its_own_sign(tessel):
@@ -55,7 +59,10 @@ var x, most, least: [R] f64
 var counts: [R] (int, int, f64)
 [j in R] x = if j < positive then 2 else -1 - j % 2
 [i in R] { most = max[j in R](A[i, j] * x[j]); least = min[j in R](x[i] * A[i, j]); counts = signs[j in R](A[j, i] / x[j]) }
-print least, counts, signs[i in R, j in R](A * x[j])
+print counts
+[i in R] counts = signs[j in R](-x[i] * A[i, j] / x[j]); print counts
+[i in R] counts = signs[j in R](A[j, i] * x[j] * (x[i] + 1)); print counts
+print least, signs[i in R, j in R](A * x[j])
 if positive == 0 { print most }
 """
 

@@ -47,11 +47,6 @@ Expr exceeds(const Expr& x, int exponent) {
                 compare(Op::less, power_of_two(real_type_of(x.type), exponent), magnitude(x)));
 }
 
-Expr has_minus_sign(const Expr& x) {
-  return compare(Op::less, builtin(Builtin::copysign, x.type, {power_of_two(x.type, 0), x}),
-                 zero(x.type));
-}
-
 Expr anywhere_in(const Builder& builder, tree::Domain domain, const Expr& flag) {
   Expr count = apply(Op::reduce, Type::integer(), {});
   count.span = builder.span;
@@ -389,6 +384,11 @@ std::vector<Expr> of_regrouping(const std::vector<Expr>& factors) {
     hazards.push_back(either(exceeds(x, exponent), is_tiny));
   }
   return hazards;
+}
+
+Expr has_minus_sign(const Expr& x) {
+  return compare(Op::less, builtin(Builtin::copysign, x.type, {power_of_two(x.type, 0), x}),
+                 zero(x.type));
 }
 
 Expr is_not_zero(const Expr& value, Signs signs) {

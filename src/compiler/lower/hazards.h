@@ -31,6 +31,8 @@ Hazards of_divisor(const Expr& divisor, std::span<const VariableId> indices, Sig
 /// underflow.
 std::vector<Expr> of_regrouping(const std::vector<Expr>& factors);
 
+/// A bool, for a float. It is true of -0.
+Expr has_minus_sign(const Expr& x);
 /// A bool: whether the value is anything but a zero, or with signs kept, anything but +0.
 Expr is_not_zero(const Expr& value, Signs signs);
 

@@ -289,21 +289,47 @@ class ReduceQuery : public ReducePattern {
     Query query = plain_query();
     query.pattern.reset();
     if (!has_signed_zeros() || !ignores_order() || reduce_.inputs.size() != 1) return query;
-    const std::optional<Background> gaps = tried_on_zeros(builder_, reduce_.inputs[0], indices_);
+    Expr along_line = reduce_.inputs[0], line_is_minus = boolean(false);
+    std::optional<Pattern> pattern = pattern_by_trial(builder_, along_line, indices_);
+    if (!pattern) {
+      pattern = nonzero_pattern(builder_, along_line, indices_);
+      line_is_minus = take_sign_of_line(along_line);
+      // Where one of two sparse factors is zero, the other would still have a say in the sign.
+      const auto rest = tried_on_zeros(builder_, along_line, indices_);
+      if (!pattern || !rest || pattern->kind != Pattern::Kind::nonzero ||
+          rest->pattern.kind != Pattern::Kind::nonzero || !same(pattern->leaf, rest->pattern.leaf))
+        return query;
+    }
+    const std::optional<Background> gaps = tried_on_zeros(builder_, along_line, indices_);
     if (!gaps) return query;
-    query.pattern = pattern_by_trial(builder_, reduce_.inputs[0], indices_);
+    query.pattern = pattern;
     query.condition = both(
         condition_, both(can_be_counted(builder_, expr_, space_.region), has_room_for_states()));
     query.over_list = [=, this](const Listing& listing) {
       Expr of_minus = expr_;
-      of_minus.reduce[0].domain.mask = {is_not_zero(gaps->value, Signs::kept)};
-      const Expr minus_zeros = count_gaps(of_minus, listing);
-      store_with_one_gap(
-          listing, apply(Op::subtract, Type::integer(), {count_gaps(expr_, listing), minus_zeros}),
-          minus_zeros);
+      const Expr is_turned = lower_value(builder_, line_is_minus, {results_});
+      of_minus.reduce[0].domain.mask = {has_minus_sign(gaps->value)};
+      const Expr minus = count_gaps(of_minus, listing);
+      const Expr plus = apply(Op::subtract, Type::integer(), {count_gaps(expr_, listing), minus});
+      store_with_one_gap(listing, select(is_turned, minus, plus), select(is_turned, plus, minus));
     };
     query.remark = "its zeros of each sign are counted";
     return query;
+  }
+
+  /// Puts 1 for each factor that is the same all along a result's line, and gives a bool: whether
+  /// their product has a minus sign. Often the rest is then the same for all lines.
+  Expr take_sign_of_line(Expr& product) const {
+    if (kept_ == 0 || !product.type.is_float()) return boolean(false);
+    if (!uses(product, reduce_.domain.indices) && is_safe_anywhere(builder_, product) &&
+        !may_stray(builder_, product, results_))
+      return has_minus_sign(std::exchange(product, converted(integer(1), product.type)));
+    if (product.op != Op::multiply && product.op != Op::divide && product.op != Op::negate)
+      return boolean(false);
+    Expr is_turned = boolean(false);
+    for (Expr& factor : product.operands)
+      is_turned = apply(Op::not_equal, Type::boolean(), {is_turned, take_sign_of_line(factor)});
+    return is_turned;
   }
 
   /// A bool. A state for each row must be small, or small beside the row.
