@@ -24,7 +24,7 @@ sys.path.extend(str(Path(__file__).resolve().parents[2] / folder) for folder in 
 from counts import count_control, count_files
 from iteration import INSTALMENTS, Machine, Replay, lay_out
 from rays import NONZEROS_A_CELL, Survey
-from recovery_counts import MACHINES, count_recovery
+from recovery_counts import MACHINES, count_recovery, time_recall
 from support import Tessel
 
 BYTES_A_NONZERO = 12  # In the file.
@@ -54,9 +54,8 @@ class Assumed:
     requests_a_s: float = 50_000
     launch_s: float = 1  # Until the launcher has started the nodes.
     restart_s: float = 0.3  # For a machine to start its workers, and for those to connect.
-    recall_s: float = 0.1  # For workers that stand by to be called, and to seal and plan again: journal/survivors-keep-their-processes.md.
     handling_us: float = 50  # Of one message, by the process that gets it.
-    loaded_gb_s: float = 0.65  # By one worker, from a checkpoint: likewise.
+    loaded_gb_s: float = 0.65  # By one worker, from a checkpoint: journal/survivors-keep-their-processes.md.
     placed_nonzeros_a_s: float = 1e7  # By one worker: docs/scaling.md.
     histogram_ms: float = 6
 
@@ -137,8 +136,9 @@ class Model:
         loading_s = (copies / 2 + operator) / (1e9 * site.workers * site.loaded_gb_s)
         return [
             Term("noticing", counts["silence_s"], 0.3, "as timed here"),
-            Term("regrouping", site.recall_s + site.machines * counts["recovery_s_a_machine"], site.recall_s,
+            Term("regrouping", site.machines * counts["recovery_s_a_machine"], 0,
                  f"{1e3 * counts['recovery_s_a_machine']:.2f} ms of the coordinator for each machine"),
+            Term("recalling", site.workers * counts["recall_s_a_worker"], 0, f"{1e3 * counts['recall_s_a_worker']:.1f} ms for each of a machine's workers, as timed here"),
             Term("waiting", hops * (site.latency_us + site.handling_us) / 1e6 + counts["syncs_a_recovery"] * site.sync_ms / 1e3, 0,
                  f"{hops:.0f} hops and {counts['syncs_a_recovery']:.0f} syncs"),
             Term("restoring", (copies + operator) / min(link, disk) + loading_s, self.saved_bytes / 2 / link,
@@ -159,7 +159,7 @@ def counts_of_build(kept: Path | None) -> dict[str, float]:
     if kept and kept.exists():
         return json.loads(kept.read_text())
     with tempfile.TemporaryDirectory() as directory, Tessel(directory) as tessel:
-        counts = count_files(tessel) | count_control(tessel) | count_recovery(tessel)
+        counts = count_files(tessel) | count_control(tessel) | count_recovery(tessel) | time_recall(tessel)
     if kept:
         kept.write_text(json.dumps(counts, indent=1))
     return counts

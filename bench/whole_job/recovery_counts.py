@@ -5,7 +5,9 @@ from __future__ import annotations
 import os
 import re
 import signal
+import statistics
 import sys
+import tempfile
 import time
 from pathlib import Path
 from typing import NamedTuple
@@ -72,3 +74,23 @@ def count_recovery(tessel: Tessel) -> dict[str, float]:
               "hops_a_recovery": len(worker.calls(failed["time"], first.time))}
     tessel.kill_all()
     return counts
+
+
+def time_recall(tessel: Tessel) -> dict[str, float]:
+    """From a loss until the first iteration has ended again, in a job with next to no data: the calling of workers that stand by, and their
+    sealing and planning. It has two machines, with a core for each worker, and the median of five losses is shared out among a machine's workers.
+    That overstates larger machines, since part of it is the same for any number. It needs a quiet host."""
+    workers = min(32, max(1, (len(os.sched_getaffinity(0)) - 4) // 2))
+    tessel.environment.pop("MARKS_SLEEP_MS", None)
+    inputs = yardstick.generate("rays", tessel.directory / "recall-inputs", [12])
+    with Tessel(Path(tempfile.mkdtemp(dir=tessel.directory))) as own:
+        job, times_s = MarkedJob(own, TESSEL, inputs, 100_000, "-n", 2 * workers, "--simulate-machines", 2, "--spares", 5), []
+        for _ in range(5):
+            job.wait_for_step(job.furthest() + 200)
+            victim = next(one for one in job.working_machines() if not one["coordinator"])
+            struck = time.time()
+            os.killpg(victim["pid"], signal.SIGKILL)
+            resumed = wait_until(lambda since=struck: [one for one in job.events("resumed") if one["time"] > since])[0]["time"]
+            first = wait_until(lambda since=resumed: [mark for mark in job.marks() if mark.what == "step" and mark.time > since])[0]
+            times_s.append(first.time - struck)
+    return {"recall_s_a_worker": statistics.median(times_s) / workers}
