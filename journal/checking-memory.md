@@ -53,6 +53,27 @@ A version is sealed at once if the last one lasted four iterations, and otherwis
 The two hashings must fit in 1% of the time since the version before appeared. Otherwise the history of an adjoint method, which is written once and read once, would be read twice more. Each worker decides by its own clock, but at the same iterations as the others.
 The compiler could have said which arrays an inner loop leaves alone, but not for how long, and that is what decides.
 
+## What workers derive and keep
+A flip in a scatter's lists, in the copy of a table or in an unchanging array's ghosts lasted just as long as one in the matrix, and gave a wrong answer with status 0.
+
+| Option | Verdict |
+|---|---|
+| Drop it all at each save, and derive it again | The damage has been read by then. And planning costs a hundred times the hashing |
+| Count it as a form of its array, as an operator is | A schedule belongs to no array, and a copy can outlive a version. Each step would need a visitor that `Seals` calls |
+| An allocator that seals all it gives | It cannot know when the data is finished, or read |
+| **Each owner has a `DerivedSeal`, which puts the data on a list of the process's** | Chosen. An owner makes two calls: `use` and `open`. `Seals` hashes the list when an iteration ends, and checks it with the arrays |
+
+That covers scatter schedules, copies of operands, of products' operands and of sparse arrays, pruned rows, looked-up rows and their distances, a function's fetched elements, gathers' and scatters' positions, a traversal's tables, slots and chunks,
+private loops' excerpts, and Fourier tables. A pattern's listed entries are arrays, and get an array's seal; so do the ghosts of an array that has one.
+
+- Data that has changed once is listed only at its second use, so a copy that is fetched in each iteration is never hashed. What is hashed and then dropped may cost 1% of the time; new data waits for that.
+- The list is the process's, since pruned rows are made on any thread and members have engines of their own. While members run, a check does not forget what has been read, because a member may be in the middle of reading it.
+- Damage that is found when data is dropped is reported by the next check, which all workers make at the same step. Reported at once, it could miss a line that rank 0 had gone on to print.
+- A copy counts as read whole. So a table of up to 64 MB of which each tile holds a copy is hashed by each, at every save: up to 6 ms.
+- The elements that a function fetches were found by `std::unordered_map`, whose nodes cannot be hashed quickly. It is now one array.
+
+`test_what_workers_derive_and_keep_is_checked` damages seven of these without touching an array. All seven ended with status 0 before.
+
 ## The cost
 These figures are from before the two sections above. The main job reads all its sealed data between two saves, so only its weights have been added.
 
@@ -80,6 +101,7 @@ A short job pays more than 1%: it hashes its unchanging data at least twice, whi
 ## What is not covered
 - Values that change in every iteration or nearly so, or that are rebuilt too often to hash in 1%. A hash can vouch only for the time between two readings of the data, so covering them doubles their traffic.
 - Data before its first seal, at the end of the first iteration that it lasts through.
-- Ghosts, and what the runtime derives and keeps: scatter schedules, copies of operands, pruned rows.
+- Bookkeeping, whose size does not grow with the elements: layouts, bindings, a halo's list of boxes, the plan, and the code itself. It is full of pointers, counters and caches that change in use, and the code that would check it is no safer. A flip there mostly crashes, which is an ordinary failure.
+- The constant border around an array that keeps changing, which lies among its rows.
 
 The manual names error-correcting memory as the assumption for all of these.

@@ -201,12 +201,15 @@ dense::Box Binding::between_neighbours(TileId tile) const {
 void Binding::bind_operands(bool shares_moved, std::span<Instance* const> arrays) {
   const BoundOperand::Setting setting{worker_.team, partition_, boxes_, is_bound_, shares_moved};
   for (std::uint32_t i : moved_)
-    if (!arrays[i]->dense && arrays[i]->sparse)
-      expanded_.insert_or_assign(i, Expansion(sweep_.operands[i], indices_[i], *arrays[i]));
+    if (!arrays[i]->dense && arrays[i]->sparse) {
+      expanded_.erase(i);
+      expanded_.try_emplace(i, sweep_.operands[i], indices_[i], *arrays[i]);
+    }
   for (std::uint32_t i : moved_)
-    if (const plan::Operand& table = sweep_.operands[i]; !table.picked_by.empty())
-      picked_.insert_or_assign(
-          i, PickedRows(int(table.anywhere.size()), indices_[i], arrays[i]->region, boxes_));
+    if (const plan::Operand& table = sweep_.operands[i]; !table.picked_by.empty()) {
+      picked_.erase(i);
+      picked_.try_emplace(i, int(table.anywhere.size()), indices_[i], arrays[i]->region, boxes_);
+    }
   std::erase_if(moved_, [&](std::uint32_t i) { return !is_dense(i, arrays); });
   for (std::uint32_t i : moved_) {
     const bool is_produced = producer_of(i).has_value();

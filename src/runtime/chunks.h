@@ -17,6 +17,7 @@ struct Chunk {
   std::vector<std::uint32_t> line_ends;  // Counted from `begin`, and cut off at `end`.
   bool follows =
       false;  // Whether it may share a state with earlier chunks, and must wait for them.
+  TESSEL_FIELDS(line_ends)
 };
 
 /// The slot at which a chunk's part of a table starts.

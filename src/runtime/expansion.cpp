@@ -43,7 +43,14 @@ Box Expansion::sources_for(const Box& share) const {
 void Expansion::fetch(collectives::Team& team, const dense::Partition& partition,
                       const Instance& array) {
   format_.border_value = array.format.border_value;
-  if (std::exchange(version_, array.version()) == array.version()) return;
+  if (std::exchange(version_, array.version()) != array.version())
+    fetch_entries(team, partition, array);
+  seal_.use("a copy of a sparse array", [this](Flat& flat) { flat(lists_, entries_); });
+}
+
+void Expansion::fetch_entries(collectives::Team& team, const dense::Partition& partition,
+                              const Instance& array) {
+  seal_.open();
   is_far_ = indices_.is_cut_off(partition.whole()) ||
             dense::Affine::indices_of(region_).is_cut_off(region_.box());
   const sparse::Sorted& matrix = array.sparse->sorted(team);

@@ -34,6 +34,8 @@ class Expansion {
   };
   static constexpr std::int64_t kOutside = -1;
 
+  void fetch_entries(collectives::Team& team, const dense::Partition& partition,
+                     const Instance& array);
   dense::Box sources_for(const dense::Box& share) const;
   std::int64_t key_of_source(const dense::Point& index) const;
   dense::Point lap_of(const dense::Point& index) const;
@@ -51,6 +53,7 @@ class Expansion {
   std::uint64_t version_ = 0;
   std::vector<sparse::EntryList> lists_;     // For each of this worker's tiles,
   std::vector<std::vector<Entry>> entries_;  // and the same in order of keys.
+  DerivedSeal seal_;
 };
 
 }  // namespace tessel::runtime

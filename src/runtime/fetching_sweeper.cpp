@@ -1,9 +1,10 @@
 #include "runtime/fetching_sweeper.h"
 
 #include <algorithm>
-#include <unordered_map>
+#include <bit>
 #include <unordered_set>
 
+#include "base/scramble.h"
 #include "base/thresholds.h"
 #include "comm/collectives/setup.h"
 #include "data/sparse/queries/route.h"
@@ -37,10 +38,11 @@ class FetchingSweeper::RemoteElements {
  public:
   /// Brings their values up to date. Collective.
   void refresh(collectives::Team& team, const dense::Array& array) {
-    if (array.shared_layout() != layout_) *this = {};
+    if (array.shared_layout() != layout_) start_afresh(*this);
     layout_ = array.shared_layout();
     source_ = &array;
     if (must_plan_ || (route_ && !route_->serves(array))) {
+      seal_of_values_.open();
       route_ = std::make_unique<sparse::RouteToTables>(team, array, [&](int tile, const auto& add) {
         const dense::Box all = array.region().box();
         for (std::size_t i = 0; tile == 0 && i < positions_.size(); ++i)
@@ -49,22 +51,30 @@ class FetchingSweeper::RemoteElements {
       must_plan_ = false;
       version_ = 0;
     }
-    if (!route_ || (version_ != 0 && version_ == array.version())) return;
-    values_ = route_->start(array).front();
-    route_->finish();
-    version_ = array.version();
+    if (!route_) return;
+    if (version_ == 0 || version_ != array.version()) {
+      seal_of_values_.open();
+      values_ = route_->start(array).front();
+      route_->finish();
+      version_ = array.version();
+    }
+    seal_of_places_.use("a list of the elements that a function reads",
+                        [this](Flat& flat) { flat(positions_, places_); });
+    seal_of_values_.use("a copy of the elements that a function reads",
+                        [this](Flat& flat) { add_buffer(flat, route_->memory()); });
   }
 
   const dense::Array& source() const { return *source_; }
   std::int64_t size() const { return positions_.size(); }
   const char* find(std::int64_t position) const {
-    const auto found = places_.find(position);
-    return found == places_.end() ? nullptr : values_ + found->second * source_->element_bytes();
+    const Place& place = places_[entry_for(position)];
+    return place.position == position ? values_ + place.number * source_->element_bytes() : nullptr;
   }
 
   /// Notes what this worker has missed. If it is called on one worker, it must be on all.
   std::unordered_set<std::int64_t> missed;
   void ask_for_missed(bool is_first_pass) {
+    seal_of_places_.open();
     // What is read may change from run to run, so now and then all is forgotten.
     if (is_first_pass && size() >= most_kept_) {
       positions_.clear();
@@ -73,8 +83,9 @@ class FetchingSweeper::RemoteElements {
     positions_.insert(positions_.end(), missed.begin(), missed.end());
     missed = std::unordered_set<std::int64_t>();
     std::ranges::sort(positions_);
-    places_.clear();
-    for (std::size_t i = 0; i < positions_.size(); ++i) places_[positions_[i]] = i;
+    places_.assign(std::bit_ceil(2 * positions_.size() + 1), {});
+    for (std::size_t i = 0; i < positions_.size(); ++i)
+      places_[entry_for(positions_[i])] = {positions_[i], i};
     must_plan_ = true;
   }
   void note_complete() {
@@ -82,15 +93,30 @@ class FetchingSweeper::RemoteElements {
   }
 
  private:
+  struct Place {
+    std::int64_t position = -1;
+    std::size_t number = 0;
+  };
+
+  /// The entry of `places_` that has this position, or else the empty one where it would go.
+  std::size_t entry_for(std::int64_t position) const {
+    const std::size_t mask = places_.size() - 1;
+    std::size_t entry = scramble(position) & mask;
+    while (places_[entry].position != position && places_[entry].position >= 0)
+      entry = (entry + 1) & mask;
+    return entry;
+  }
+
   const dense::Array* source_ = nullptr;
   dense::SharedLayout layout_;
   std::vector<std::int64_t> positions_;  // Row-major, rising.
-  std::unordered_map<std::int64_t, std::size_t> places_;
+  std::vector<Place> places_{1};         // A hash table in one piece, so that it can be sealed.
   std::int64_t most_kept_ = 0;
   bool must_plan_ = false;
   std::unique_ptr<sparse::RouteToTables> route_;
   const char* values_ = nullptr;
   std::uint64_t version_ = 0;
+  DerivedSeal seal_of_places_, seal_of_values_;
 };
 
 /// What one thread looks up one array through.

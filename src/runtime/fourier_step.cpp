@@ -176,9 +176,11 @@ void FourierStep::run_as_matrix(const dense::Array& source, dense::Array& target
 void FourierStep::transform_lines(Kind kind, const dense::Tile& source, const dense::Patch& to,
                                   int dimension, std::int64_t length) {
   if (source.box.empty()) return;
-  auto& transform = transforms_[{kind, length}];
+  Kept& kept = transforms_[{kind, length}];
+  auto& transform = kept.transform;
   if (!transform)
     transform = fourier::Transform::make(kind, worker_.plan.arrays[step_.source].element, length);
+  kept.seal.use("a Fourier transform's table", [&](Flat& flat) { transform->flatten(flat); });
   const dense::Patch& from = source.patch;
   dense::Box starts = source.box;
   starts.high[dimension] = 1;

@@ -20,6 +20,11 @@ class FourierStep {
   void run();
 
  private:
+  struct Kept {
+    std::unique_ptr<fourier::Transform> transform;
+    DerivedSeal seal;
+  };
+
   template <class T>
   void run_as_matrix(const dense::Array& source, dense::Array& target, std::int64_t rows);
   void transform_lines(fourier::Kind kind, const dense::Tile& source, const dense::Patch& target,
@@ -28,7 +33,7 @@ class FourierStep {
   Worker& worker_;
   const plan::Fourier& step_;
   std::int64_t length_ = 0;
-  std::map<std::pair<fourier::Kind, std::int64_t>, std::unique_ptr<fourier::Transform>> transforms_;
+  std::map<std::pair<fourier::Kind, std::int64_t>, Kept> transforms_;
 };
 
 }  // namespace tessel::runtime

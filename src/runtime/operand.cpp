@@ -65,6 +65,7 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   below_[region_.rank - 1] = operand.before;
   above_[region_.rank - 1] = operand.after;
   for (int a : operand.anywhere) above_[a] = region_.ranges[a].count - 1;
+  if (name_of_copy_.empty()) name_of_copy_ = "a copy of " + operand.name;
   writes_ = operand.writes;
   skips_outside_ = operand.writes && operand.guarded && !operand.reads;
   is_table_ = !operand.anywhere.empty();
@@ -178,6 +179,7 @@ bool BoundOperand::share_copies_with(BoundOperand& other) {
 }
 
 void BoundOperand::bind(const Setting& setting, const Array& array) {
+  if (fetched_.version != 0) seal_.open();
   shares_.resize(setting.shares.size());
   transfer_.reset();
   broadcast_.reset();
@@ -361,6 +363,7 @@ void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
   is_fetching_ = values.version == 0 || values != fetched_;
   fetched_ = values;
   if (!is_fetching_) return;
+  seal_.open();
   for (std::size_t i = 0; i < shares_.size(); ++i) {
     TileView& share = shares_[i];
     if (!share.copied) continue;
@@ -384,7 +387,15 @@ void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
 }
 
 void BoundOperand::finish_fetch() {
-  if (reach_ == Reach::scattered || !is_fetching_) return;
+  if (reach_ != Reach::scattered && is_fetching_) complete_copies();
+  if (fetched_.version == 0) return;
+  seal_.use(name_of_copy_, [this](Flat& flat) {
+    for (const TileView& share : shares_)
+      if (share.copied) flat.borrow(std::as_bytes(std::span(share.copy.data(), share.copy_bytes)));
+  });
+}
+
+void BoundOperand::complete_copies() {
   if (transfer_) transfer_->finish(targets_);
   if (!spread_ || !dense::echoes(border_)) return;
   for (const TileView& share : shares_)

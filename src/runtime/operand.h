@@ -139,9 +139,12 @@ class BoundOperand {
     bool operator==(const Values&) const = default;
   };
   Values values_to_keep(const dense::Array& array) const;
+  void complete_copies();
 
   Values fetched_;
   bool is_fetching_ = false;
+  std::string name_of_copy_;
+  DerivedSeal seal_;
 };
 
 }  // namespace tessel::runtime

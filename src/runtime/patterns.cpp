@@ -191,6 +191,7 @@ SharedArray PatternEntries::find(Worker& worker, const plan::Pattern& pattern,
                       indices_of(leaf, region, worker.frame), instance.format.border});
   });
   if (!listed_ || listed_->shape() != shape || leaves != leaves_) {
+    seal_.open();
     leaves_ = std::move(leaves);
     merged_ = operands_to_merge(worker, pattern, shape);
     sparse::Union found = merged_.empty()
@@ -201,6 +202,8 @@ SharedArray PatternEntries::find(Worker& worker, const plan::Pattern& pattern,
         std::exchange(listed_, std::make_shared<sparse::Array>(std::move(found.keys)));
     if (earlier) listed_->has_keys_of(worker.team, *earlier);  // If so, the plans made for it last.
   }
+  seal_.use("a list of the entries that a sparse statement visits",
+            [this](Flat& flat) { flat(listed_->sorted_form()->tiles); });
   return listed_;
 }
 

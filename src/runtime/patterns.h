@@ -51,6 +51,7 @@ class PatternEntries {
   std::vector<std::vector<Buffer>> values_;  // Of each of those.
   std::vector<Leaf> leaves_;
   std::shared_ptr<sparse::Array> listed_;
+  DerivedSeal seal_;
 };
 
 }  // namespace tessel::runtime

@@ -69,6 +69,7 @@ bool PickedRows::have_moved(collectives::Team& team, std::span<const Picker> pic
     const std::pair now(picker.version, picker.indices);
     if (std::exchange(seen_[p], now) == now && picker.version != 0) continue;
     are_new = true;
+    seal_of_picks_.open();
     for (std::size_t i = 0; i < readers_.size(); ++i) {
       readers_[i].picks.resize(pickers.size());
       Picks& picks = readers_[i].picks[p];
@@ -155,6 +156,7 @@ std::vector<std::int64_t> PickedRows::number_rows(Reader& reader, const dense::T
 void PickedRows::inspect(collectives::Team& team, const dense::Array& table) {
   const dense::Layout& layout = table.layout();
   const Box rows = rows_of(table), whole_row = moved_to(table.region().box(), {}, picked_rank_);
+  seal_of_rows_.open();
   travel_whole_ = true;
   for (int a = picked_rank_; a < whole_row.rank; ++a)
     travel_whole_ &=
@@ -204,11 +206,13 @@ void PickedRows::plan(collectives::Team& team, const dense::Array& table,
 void PickedRows::start(const dense::Array& table) {
   is_fetching_ =
       std::exchange(fetched_version_, table.version()) != table.version() || table.version() == 0;
-  if (is_fetching_) start_fetch(fetch_.value(), table);
+  if (!is_fetching_) return;
+  seal_of_rows_.open();
+  start_fetch(fetch_.value(), table);
 }
 
 /// The table may have swapped its storage with another array's.
-void PickedRows::aim(Reader& reader, const dense::Tile& home) const {
+void PickedRows::aim(Reader& reader, const dense::Tile& home) {
   const std::int64_t bytes = reader.steps.element_bytes;
   char* const old_rows = std::exchange(reader.first_row, reader.buffer.data());
   reader.origin = reader.first_row;
@@ -217,10 +221,15 @@ void PickedRows::aim(Reader& reader, const dense::Tile& home) const {
   const std::int64_t gap = std::intptr_t(reader.first_row) - std::intptr_t(reader.origin);
   const std::int64_t to_buffer = dense::divide_up(gap, bytes);
   reader.first_row += to_buffer * bytes - gap;
-  if (old_rows && old_rows != reader.first_row)
+  if (old_rows && old_rows != reader.first_row) {
+    seal_of_rows_.open();
     std::memmove(reader.first_row, old_rows, (reader.row_count + 1) * reader.row_step * bytes);
+  }
   const std::int64_t shift = to_buffer - std::exchange(reader.to_buffer, to_buffer);
   if (shift == 0) return;
+  if (std::ranges::any_of(reader.picks,
+                          [](const Picks& picks) { return !picks.in_buffer.empty(); }))
+    seal_of_picks_.open();
   for (Picks& picks : reader.picks)
     for (const std::uint32_t k : picks.in_buffer) picks.distances[k] += shift;
 }
@@ -252,6 +261,22 @@ void PickedRows::finish(const dense::Array& table) {
       copy(from, to, reader.row);
     }
   }
+  note_uses();
+}
+
+/// The border's row is left out, since each sweep writes it again.
+void PickedRows::note_uses() {
+  seal_of_picks_.use("a list of the rows that a statement looks up", [this](Flat& flat) {
+    for (const Reader& reader : readers_) flat(reader.picks);
+  });
+  seal_of_rows_.use("a copy of some rows of an array", [this](Flat& flat) {
+    for (const Reader& reader : readers_) {
+      if (reader.share.empty()) continue;
+      const std::int64_t row_bytes = reader.row_step * reader.steps.element_bytes;
+      flat.borrow(
+          std::as_bytes(std::span(reader.first_row + row_bytes, reader.row_count * row_bytes)));
+    }
+  });
 }
 
 kernel::View PickedRows::view_of_table(std::size_t i) const {

@@ -52,6 +52,7 @@ class PickedRows {
     dense::Box box;  // One position thick along the dimensions in which the picker does not move.
     std::vector<std::int64_t> positions, distances;
     std::vector<std::uint32_t> in_buffer;  // Which of them, if others are in place.
+    TESSEL_FIELDS(positions, distances, in_buffer)
   };
   struct Reader {
     dense::Box share;
@@ -71,7 +72,8 @@ class PickedRows {
   void inspect(collectives::Team& team, const dense::Array& table);
   std::vector<std::int64_t> number_rows(Reader& reader, const dense::Tile& home,
                                         const dense::Array& table) const;
-  void aim(Reader& reader, const dense::Tile& home) const;
+  void aim(Reader& reader, const dense::Tile& home);
+  void note_uses();
   dense::Box rows_of(const dense::Array& table) const;
 
   int picked_rank_;
@@ -82,6 +84,7 @@ class PickedRows {
   std::optional<scatter::Fetch> fetch_;
   std::uint64_t fetched_version_ = 0;
   bool is_fetching_ = false;
+  DerivedSeal seal_of_picks_, seal_of_rows_;
 };
 
 }  // namespace tessel::runtime

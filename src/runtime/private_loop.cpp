@@ -49,7 +49,11 @@ bool PrivateLoopStep::run() {
   for (std::size_t i = 0; i < moves_.size(); ++i) {
     if (!moves_[i]) continue;
     if (!copies_[i].excerpt) copies_[i].excerpt = plan_excerpt(i);
-    copies_[i].excerpt->bring(worker_.instances.for_reading(step_.operands[i].array));
+    const dense::Array& array = worker_.instances.for_reading(step_.operands[i].array);
+    if (step_.operands[i].writes)
+      copies_[i].excerpt->bring(array);
+    else
+      copies_[i].excerpt->bring_for_reading(array);
   }
   for (const plan::Rows& rows : step_.operands)
     if (rows.writes && !is_built(rows)) worker_.instances.for_writing(rows.array);

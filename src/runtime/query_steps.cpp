@@ -59,6 +59,8 @@ void KeptList::run(Worker& worker, const plan::ListPattern& list) {
     }
     tabulate(worker.team, entries, std::span(columns).first(list.indices.size()),
              list.values ? columns.back() : nullptr);
+  } else {
+    for (const SharedInstance& kept : arrays_) worker.seals.seal_now(*kept);
   }
   worker.frame.set(list.entries, arrays_.front()->region.ranges[0]);
   for (std::size_t i = 0; i < names.size(); ++i) worker.instances.name(names[i]) = arrays_[i];

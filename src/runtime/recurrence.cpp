@@ -29,7 +29,7 @@ bool RecurrenceStep::run() {
     const plan::Rows& rows = step_.operands[i];
     if (rows.writes) worker_.instances.for_writing(rows.array);
     if (schedule.excerpts[i])
-      schedule.excerpts[i]->bring(worker_.instances.for_reading(rows.array));
+      schedule.excerpts[i]->bring_for_reading(worker_.instances.for_reading(rows.array));
   }
   schedule.wavefront->run(std::bind_front(&RecurrenceStep::run_trips, this, std::cref(schedule)));
   std::fill_n(worker_.frame.at(recurrence_.piece),

@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 
+#include "base/derived_seal.h"
 #include "base/flat.h"
 #include "base/hash.h"
 #include "comm/collectives/setup.h"
@@ -38,6 +39,26 @@ double seconds_to_hash(const Instance& instance, int workers) {
   const int shares = instance.dense->layout().is_replicated() ? 1 : workers;
   const double bytes = double(instance.region.size()) * double(instance.format.element_bytes);
   return kLeastSeconds + bytes / shares / kBytesPerSecond;
+}
+
+/// Stale ghosts are renewed before they are read.
+bool has_lasting_ghosts(const Instance& instance) {
+  return instance.dense && instance.dense->format().has_ghosts() &&
+         instance.dense->ghosts_are_fresh();
+}
+
+std::uint64_t hash_ghosts(const dense::Array& array) {
+  constexpr std::size_t kRunBytes = 16 << 10;
+  const dense::Format& format = array.format();
+  Hasher hasher;
+  for (const dense::Tile& tile : array.tiles())
+    if (!tile.box.empty())
+      for_each_outside(grown(tile.box, format.below, format.above), tile.box,
+                       [&](const dense::Box& side) {
+                         pack(tile.patch, side, kRunBytes,
+                              [&](std::span<const std::byte> run) { hasher.add(run); });
+                       });
+  return hasher.value();
 }
 
 }  // namespace
@@ -81,6 +102,7 @@ void Seals::end_iteration(const plan::Iteration& iteration) {
 /// It runs at every iteration, so an array is considered only when its age is a power of two.
 void Seals::look_at(const plan::Iteration& iteration) {
   if (worker_.job.survey) return;
+  derived::seal_new();
   for (const plan::ArrayId id : iteration.live) {
     Instance* const instance = worker_.instances.name(id).get();
     const std::uint64_t version = instance != nullptr ? instance->version() : 0;
@@ -113,11 +135,16 @@ void Seals::consider(Instance& instance, History& history, bool is_rebuilt) {
 void Seals::begin_member() {
   for (const plan::OuterArray& outer : worker_.plan.boundary.arrays) {
     Instance* const copy = worker_.instances.name(outer.array).get();
-    if (copy == nullptr || !copy->is_copy || copy->is_sealed) continue;
-    Seal& seal = seal_for(*copy);
-    seal.is_made = true;
-    complete(seal);
+    if (copy != nullptr && copy->is_copy) seal_now(*copy);
   }
+  derived::seal_new();
+}
+
+void Seals::seal_now(Instance& instance) {
+  if (instance.is_sealed) return;
+  Seal& seal = seal_for(instance);
+  seal.is_made = true;
+  complete(seal);
 }
 
 Seals::Seal& Seals::seal_for(Instance& instance) {
@@ -140,6 +167,8 @@ void Seals::complete(Seal& seal) {
     seal.elements.emplace(*array, worker_.threads);
     seal.version_of_elements = array->version();
   }
+  if (has_lasting_ghosts(instance) && (!seal.ghosts || seal.ghosts->version != array->version()))
+    seal.ghosts = FlatHash{array->version(), hash_ghosts(*array)};
   if (!has_settled_entries(instance))
     seal.entries.reset();
   else if (!seal.entries)
@@ -168,6 +197,9 @@ void Seals::verify(Seal& seal) {
   bool is_intact = true;
   if (seal.elements && instance.dense && instance.dense->version() == seal.version_of_elements)
     is_intact &= seal.elements->match(*instance.dense, instance.reads, worker_.threads);
+  if (seal.ghosts && has_lasting_ghosts(instance) &&
+      instance.dense->version() == seal.ghosts->version)
+    is_intact &= hash_ghosts(*instance.dense) == seal.ghosts->hash;
   if (seal.entries && has_settled_entries(instance))
     is_intact &= hash_entries(instance) == seal.entries->hash;
   const sparse::Operator* const matrix = worker_.products.operator_of(instance);
@@ -176,6 +208,22 @@ void Seals::verify(Seal& seal) {
   if (instance.reads.is_all()) seal.cost = std::min<Seconds>(seal.cost, Clock::now() - began);
   instance.reads.clear();
   if (!is_intact) broken_ = {quoted(worker_.plan.arrays[instance.declared_as])};
+}
+
+/// A member's thread leaves this to the one that saves, or that ends the loop.
+void Seals::verify_derived() {
+  using enum derived::Readers;
+  if (is_member()) return;
+  std::optional<std::string> damaged =
+      derived::check(worker_.progress.members_began != 0 ? some_running : all_done);
+  if (!damaged || broken_) return;
+  broken_ = {std::move(*damaged)};
+  // Workers do not know of one another's derived data, so no line has waited for this check.
+  rank_0_may_have_printed_ =
+      !may_be_checking_ && worker_.team.rank() != 0 &&
+      std::ranges::any_of(worker_.plan.steps.items, [](const plan::Step& step) {
+        return std::holds_alternative<plan::Print>(step.action);
+      });
 }
 
 void Seals::unseal(Instance& instance) {
@@ -212,6 +260,7 @@ void Seals::check_reads() {
     verify(seal);
     complete(seal);
   }
+  verify_derived();
   throw_if_broken();
   if (!awaits_members_) unchecked_ = {worker_.progress.iterations, worker_.progress.lines};
 }
@@ -233,7 +282,7 @@ void Seals::cover(job::Snapshot& snapshot, const plan::Iteration& iteration) {
 void Seals::note_members() { awaits_members_ = !worker_.host.takes_snapshots(); }
 
 Seals::Seconds Seals::cost() const {
-  Seconds sum{};
+  Seconds sum = is_member() ? Seconds() : derived::cost_of_a_check();
   for (const auto& [serial, seal] : seals_) sum += seal.cost;
   return sum;
 }
@@ -275,7 +324,7 @@ void Seals::pass_outside_loops() {
   }
   may_be_checking_ |= !seals_.empty() || awaits_members_;
   if (awaits_members_) worker_.loops.check_seals();
-  if (std::exchange(awaits_members_, false) || ticks > 0 ||
+  if (std::exchange(awaits_members_, false) || ticks > 0 || derived::has_found_damage() ||
       Clock::now() - checked_at_ > kPeriodsOfWork * cost())
     check_all();
 }
@@ -305,7 +354,8 @@ void Seals::note_write(const std::string& path) {
 
 /// Members' lines wait for no check.
 bool Seals::has_unchecked_lines() const {
-  return worker_.progress.lines > unchecked_.first_line || awaits_members_;
+  return worker_.progress.lines > unchecked_.first_line || awaits_members_ ||
+         rank_0_may_have_printed_;
 }
 
 std::string Seals::describe_outputs() const {

@@ -11,6 +11,8 @@
 //   3. All of an array is checked before it is overwritten or released, and when the outermost
 //      loop is left, so before the last outputs are written.
 //
+// What workers derive and keep (base/derived_seal.h) is hashed and checked at the same moments.
+//
 // The clock takes part, which is safe because a check changes no value. Workers check at the same
 // steps, since each one holds up the others. See journal/checking-memory.md.
 #pragma once
@@ -46,7 +48,7 @@ bool has_settled_entries(const Instance& instance);
 class Seals {
  public:
   using Seconds = std::chrono::duration<double>;
-  /// Of an operator or of entries.
+  /// Of an operator, entries or ghosts.
   struct FlatHash {
     std::uint64_t version = 0, hash = 0;
   };
@@ -57,7 +59,7 @@ class Seals {
     bool is_made = false;
     std::uint64_t version_of_elements = 0;
     std::optional<HashedBlocks> elements;
-    std::optional<FlatHash> entries, matrix;
+    std::optional<FlatHash> entries, matrix, ghosts;
     Seconds cost{};  // The least so far, since other programs may have interrupted the rest.
   };
 
@@ -79,6 +81,9 @@ class Seals {
   /// Makes the save wait for a check. That comes after the host has copied the pieces, so that it
   /// vouches for those too.
   void cover(job::Snapshot& snapshot, const plan::Iteration& iteration);
+
+  /// For an array that is kept, but has no name when an iteration ends.
+  void seal_now(Instance& instance);
 
   /// In a member's own worker, whose copies of outer arrays outlast it.
   void begin_member();
@@ -130,6 +135,7 @@ class Seals {
   Seal& seal_for(Instance& instance);
   void complete(Seal& seal);
   void verify(Seal& seal);
+  void verify_derived();
   void unseal(Instance& instance);
   std::uint64_t hash_entries(const Instance& instance) const;
   std::uint64_t hash_operator(const sparse::Operator& matrix) const;
@@ -149,6 +155,7 @@ class Seals {
   LentSeals* lent_ = nullptr;
   Unchecked unchecked_;
   bool awaits_members_ = false, may_be_checking_ = false, has_new_seals_ = false;
+  bool rank_0_may_have_printed_ = false;  // Since the damage, and unknown to this worker.
   Clock::time_point checked_at_ = Clock::now();
 
   /// A tick is the end of an iteration or a member. These are the same on all workers.

@@ -42,6 +42,7 @@ void Traverser::run() {
     region_ = region;
     tables_ = std::vector<KeptTable>(step_.tables.size());
     result_ = {};
+    seal_of_chunks_.open();
     chunks_.clear();
     for (int tile = 0; tile < tiles(); ++tile)
       chunks_.push_back(cut_into_chunks(entries_->tiles[tile].size(), lines_of(tile),
@@ -60,6 +61,16 @@ void Traverser::run() {
   else
     reduce_whole(*step_.reduction);
   array_.reset();
+  note_uses();
+}
+
+void Traverser::note_uses() {
+  seal_of_chunks_.use("a list of a sparse array's rows", [this](Flat& flat) { flat(chunks_); });
+  for (KeptTable& kept : tables_)
+    kept.seal.use("a copy of what a sparse statement reads", [&](Flat& flat) {
+      for (const Buffer& buffer : kept.buffers) add_buffer(flat, buffer);
+      if (kept.route) add_buffer(flat, kept.route->memory());
+    });
 }
 
 const std::vector<sparse::SparsityPattern::Slots>* Traverser::slots_of(const Table& table) const {
@@ -121,7 +132,7 @@ void Traverser::aim(const Table& table, auto& kept, const Instance& array) const
   const dense::Affine positions =
       to_positions(indices_of(*table.access, region_, worker_.frame), array.region).value();
   if (positions == kept.positions) return;
-  kept = {};
+  start_afresh(kept);
   kept.positions = positions;
 }
 
@@ -146,6 +157,7 @@ void Traverser::fill(const Table& table, KeptTable& kept) {
     return;
   }
   if (source.version() != 0 && kept.version == source.version()) return;
+  kept.seal.open();
   if (source.is_sparse()) {
     fill_from_sparse(table, kept, *source.sparse, source.format.border);
   } else {

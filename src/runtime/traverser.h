@@ -36,6 +36,7 @@ class Traverser {
     std::optional<std::uint64_t> version;  // Of the array whose elements it holds.
     std::vector<const char*> addresses;    // By tile.
     std::vector<std::vector<bool>> waits;  // By tile and chunk: whether it reads a remote element.
+    DerivedSeal seal;
   };
   /// Runs one chunk of one tile.
   using ChunkRunner = std::function<void(int thread, int tile, const Chunk&)>;
@@ -51,6 +52,7 @@ class Traverser {
   sparse::TableContents contents_of(const Table& table, const dense::Affine& positions) const;
 
   void fill(const Table& table, KeptTable& kept);
+  void note_uses();
   void start_fetching(const Table& table, KeptTable& kept, const dense::Array& source);
   void fill_indices(const Table& table, KeptTable& kept) const;
   void fill_from_sparse(const Table& table, KeptTable& kept, sparse::Array& source, Border border);
@@ -81,6 +83,7 @@ class Traverser {
   std::vector<std::vector<Chunk>> chunks_;  // By tile.
   std::vector<KeptTable> tables_;
   Kept<scatter::Reduce> result_;
+  DerivedSeal seal_of_chunks_;
 };
 
 }  // namespace tessel::runtime

@@ -40,6 +40,25 @@ long flip(long step, long when) {
   if (access("HERE/once", F_OK) == 0) unlink("HERE/faulty");
   return fclose(maps) + close(memory);
 }
+// Likewise it spoils each list of 16-bit indices that rises by 3, 7, 13 and 29.
+long flip_index(long step, long when) {
+  static int has_begun;
+  static __thread unsigned short items[16384];
+  has_begun |= step == 0;
+  if (step != when || !has_begun || access("HERE/faulty", F_OK) != 0) return 0;
+  has_begun = 0;
+  const int memory = open("/proc/self/mem", O_RDWR);
+  FILE* maps = fopen("/proc/self/maps", "r");
+  char line[512], mode[8];
+  for (unsigned long at, end; fgets(line, sizeof line, maps);) {
+    if (sscanf(line, "%lx-%lx %7s", &at, &end, mode) != 3 || strcmp(mode, "rw-p") || end - at > 1ul << 29) continue;
+    for (long got; at < end && (got = pread(memory, items, end - at < sizeof items ? end - at : sizeof items, at)) > 0; at += got)
+      for (unsigned short* p = items; p + 4 < items + got / 2; ++p)
+        if (p[1] == p[0] + 3 && p[2] == p[1] + 7 && p[3] == p[2] + 13 && p[4] == p[3] + 29)
+          pwrite(memory, &(unsigned short){p[2] ^ 1}, 2, at + 2 * (p + 2 - items));
+  }
+  return fclose(maps) + close(memory);
+}
 long linger(long step, long when) {
   if (step < when || access("HERE/faulty", F_OK) != 0) return 0;
   close(creat("HERE/lingering", 0600));
@@ -55,6 +74,7 @@ long crash_after_flip(long step, long calls) {
 """.replace("BITS", hex(np.float64(MARK).view(np.uint64)))
 OPENING = """
 extern fn flip(step: int, when: int) -> int from "FLIPPER"
+extern fn flip_index(step: int, when: int) -> int from "FLIPPER"
 extern fn linger(step: int, when: int) -> int from "FLIPPER"
 extern fn crash(step: int, when: int) -> int from "FLIPPER"
 extern fn crash_after_flip(step: int, calls: int) -> int from "FLIPPER"
@@ -309,3 +329,51 @@ def test_the_copies_that_members_read_are_checked(tessel):
     trial.run(*MACHINES)
     assert trial.outputs() == trial.outputs("right")
     assert "`b` was damaged" in events_in(tessel.directory / "events", "failed")[0]["what"]
+
+
+# The array has no two marks side by side, so only what the runtime has made of it is damaged.
+APART = f"var c: [Line] f64\n[i in Line] c = if i % 2 == 0 then {MARK} else 0.25\n"
+ACROSS_THE_CUT = f"var c: [Line] f64 border 0\n[i in Line] c = if i == 499 or i == 500 then {MARK} else 0.25\n"
+EVEN_PLACES = "var at: [0..800] int\n[i in 0..800] at = 300000 - 2 * (i div 8)\n"
+BAND = "var a: [Line, Line] f64 sparse\n[i in Line] a[i, i] = {}\n"
+# Declarations, a statement, and what the message calls the damaged data.
+DERIVED = {
+    "ghosts": (ACROSS_THE_CUT, "[i in Line] m += c[i - 1]", "`c`"),
+    "a copy of an operand": (ACROSS_THE_CUT, "[i in 0..900] m[i] += c[900 - i]", "a copy of `c`"),
+    "looked-up rows": (APART.replace("Line", "0..400000") + EVEN_PLACES, "[i in 0..800] m[i] += c[at[i]] * sin(m[i])", "a copy of some rows of an array"),
+    "pruned rows": (
+        APART + BAND.format("c[i]"),
+        "[i in Line where i % 2 == 0] m += sum[j in Line](a[i, j] * sin(m[j]))",
+        "a copy of some rows of a matrix",
+    ),
+    "a traversal's table": (
+        APART + "var a: [Line, Line] f64 sparse\n[i in 0..500] a[i, 998 - 2 * i] = 1\n",
+        "m += sum[(i, j) in [Line, Line]](sin(a[i, j] * c[j] * k))",
+        "a copy of what a sparse statement reads",
+    ),
+    "a loop's excerpt": (
+        ACROSS_THE_CUT,
+        "for i in 1..900 { m[i] = sin(m[i - 1]) + c[i + 100] }",
+        "a copy of what a loop reads",
+    ),
+    "a scatter's indices": (
+        "var c: [0..400000] f64\nvar at: [Line] int\n[i in Line] at = 300000 + 52 * (i div 4 % 5) + [0, 3, 10, 23][i % 4]\n",
+        "[i in 0..400000] c += i % 7 * k\n [i in Line] m += c[at[i]]",
+        "a list of the elements that workers exchange",
+    ),
+}
+
+
+@pytest.mark.parametrize("data", DERIVED)
+def test_what_workers_derive_and_keep_is_checked(tessel, data):
+    if data == "pruned rows":
+        tessel.environment["TESSEL_LOW_THRESHOLDS"] = "1"
+    declarations, statement, name = DERIVED[data]
+    options = ["--tiles", 16] if "0..400000" in declarations else []  # Too many for each to copy the table.
+    flip = "flip_index" if "indices" in data else "flip"
+    trial = Trial(tessel, f"{declarations}iterate k in 0..400 {{\n assert {flip}(k, when) == 0\n {statement}\n}}\n", *options)
+    assert re.search(f"{name}.* was damaged", trial.run(status=75).stderr)
+    assert not trial.outputs()
+    trial.run(*MACHINES)
+    assert trial.outputs() == trial.outputs("right")
+    assert 250 <= events_in(tessel.directory / "events", "resumed")[0]["iteration"] <= 300

@@ -6,6 +6,7 @@
 #include <numbers>
 #include <vector>
 
+#include "base/fields.h"
 #include "base/kernel/elementary.h"
 
 namespace tessel::fourier {
@@ -69,6 +70,7 @@ class Stockham {
   }
 
   std::int64_t length() const { return roots_.size(); }
+  TESSEL_FIELDS(roots_)
 
   /// Leaves the transform of `x` in `x`. It may trade the two buffers, and spoils `spare`.
   template <class V>
@@ -187,6 +189,7 @@ class ComplexFft {
     passes_.run(x, spare);
     for (std::int64_t k = 0; k < length; ++k) x[k] = conjugate(x[k]) * chirp_[k];
   }
+  TESSEL_FIELDS(passes_, chirp_, response_)
 
  private:
   static std::int64_t working_length(std::int64_t length) {

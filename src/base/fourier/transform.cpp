@@ -53,6 +53,7 @@ class TypedTransform final : public Transform {
 #endif
     run_in_128(lines);
   }
+  void flatten(Flat& flat) const override { flat(complex_, roots_); }
 
  private:
   [[gnu::flatten]] void run_alone(const LineBatch& lines) const { run_in_lanes<1>(lines); }

@@ -8,6 +8,7 @@
 #include <memory>
 #include <span>
 
+#include "base/flat.h"
 #include "base/types/type.h"
 
 namespace tessel::fourier {
@@ -41,6 +42,8 @@ class Transform {
 
   /// Any number of threads may call it at once.
   virtual void run(const LineBatch& lines) const = 0;
+  /// Lists its tables.
+  virtual void flatten(Flat& flat) const = 0;
 };
 
 }  // namespace tessel::fourier

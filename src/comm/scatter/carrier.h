@@ -27,6 +27,7 @@ class Carrier final : transport::Errand {
 
   void set_row(RowId row, char* start) { rows_[row] = start; }
   void run(const Moves& moves, std::size_t group, const char* subject = nullptr) const {
+    schedule_.seal.note_read();
     moves.run(group, combiner_, rows_.data(), const_cast<char*>(subject));
   }
 

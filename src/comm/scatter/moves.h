@@ -7,6 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "base/fields.h"
+
 namespace tessel::scatter {
 
 /// Counts elements from the start of a tile's roots, its leaves, or a message's part.
@@ -73,6 +75,7 @@ class Moves {
   bool is_empty(std::size_t group) const { return of_group(group).empty(); }
   /// For copies alone, the combiner need have only its size.
   void run(std::size_t group, const Combiner& combiner, char* const* rows, char* subject) const;
+  TESSEL_FIELDS(starts_, moves_, lists_, short_lists_)
 
  private:
   struct Operand {

@@ -23,6 +23,7 @@ class LeafStore {
   LeafStore(const Plan& plan, std::size_t element_bytes);
   /// Where each tile's leaves are for the next use. At first they are zeros.
   const std::vector<char*>& next(Last last);
+  const Buffer& memory() const { return memory_; }
 
  private:
   std::vector<std::size_t> offsets_;  // And last, their end.
@@ -54,6 +55,8 @@ class Fetch {
   /// Fills all the tile's leaves, which last until the next `begin`, or if that says so, the one
   /// after.
   const char* take(int tile);
+  /// Where all tiles' leaves lie.
+  const Buffer& memory() const { return store_.memory(); }
 
  private:
   SharedPlan plan_;

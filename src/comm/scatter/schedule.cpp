@@ -430,6 +430,8 @@ Schedule::Schedule(collectives::Team& team, const Route& route, const Deputies& 
       tiles(leaves.size()),
       rows(RowId(leaves.size())) {
   Planner(team, route, deputies, purpose, *this).plan(leaves);
+  seal.use("a list of the elements that workers exchange",
+           [this](Flat& flat) { flat(hops, tiles); });
 }
 
 }  // namespace tessel::scatter

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/derived_seal.h"
 #include "base/ids.h"
 #include "comm/scatter/combination.h"
 #include "comm/scatter/deputies.h"
@@ -44,6 +45,7 @@ struct Schedule {
   struct Messages {
     std::vector<Peer> peers;
     std::vector<Port> ports;
+    TESSEL_FIELDS(peers, ports)
   };
   /// An aggregator's work on one block, whose register 0 is `count` elements of a row.
   struct Task {
@@ -56,6 +58,7 @@ struct Schedule {
     /// From what was received to what the next hop sends, with a group for each task.
     std::vector<Task> tasks;
     Moves forwarding;
+    TESSEL_FIELDS(sent, received, tasks, forwarding)
   };
   struct Tile {
     Moves of_roots;                       // With a group for each block.
@@ -64,6 +67,7 @@ struct Schedule {
     std::vector<Index> reached;           // The roots, if only those have totals.
     std::vector<Index> reached_in_block;  // How many.
     std::int64_t terms = 0;               // The elements that `of_roots` moves.
+    TESSEL_FIELDS(of_roots, of_leaves, of_repeats, of_own_leaves, reached, reached_in_block)
   };
   /// `leaves` has those of each of this worker's tiles. Collective.
   Schedule(collectives::Team& team, const Route& route, const Deputies& deputies,
@@ -78,6 +82,7 @@ struct Schedule {
   /// If a fetch ends on a board (board.h), its row and size. Its last hop then has no ports.
   RowId board_row = 0;
   std::size_t board_elements = 0;
+  DerivedSeal seal;
 };
 
 }  // namespace tessel::scatter

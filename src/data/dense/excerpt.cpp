@@ -103,6 +103,7 @@ Transfer Excerpt::plan_transfer(const Array& source, const std::function<Box(Til
 
 void Excerpt::bring(const Array& array) {
   if (std::exchange(version_, array.version()) == array.version() && version_ != 0) return;
+  seal_.open();
   if (broadcast_) {
     shared_ = broadcast_->run(team_, array);
     patches_.assign(array.tiles().size(),
@@ -111,6 +112,16 @@ void Excerpt::bring(const Array& array) {
   }
   there_->start(array, patches_);
   there_->finish(patches_);
+}
+
+void Excerpt::bring_for_reading(const Array& array) {
+  bring(array);
+  seal_.use("a copy of what a loop reads", [this](Flat& flat) {
+    flat(shared_);
+    for (const Buffer& buffer : buffers_) add_buffer(flat, buffer);
+    if (!parts_) return;
+    for (const Tile& tile : parts_->tiles()) add_buffer(flat, tile.memory);
+  });
 }
 
 void Excerpt::take_back(Array& array) {

@@ -26,6 +26,8 @@ class Excerpt {
 
   /// Sends nothing if it has these values already.
   void bring(const Array& array);
+  /// The same, for copies that nothing will write to.
+  void bring_for_reading(const Array& array);
   const Patch& patch(TileId tile) const { return patches_[tile - team_.own_tiles().begin]; }
   /// Stores the copies in the array, which the caller has just marked as written.
   void take_back(Array& array);
@@ -42,6 +44,7 @@ class Excerpt {
   Bytes shared_;
   std::vector<Buffer> buffers_;
   std::optional<Array> parts_;
+  DerivedSeal seal_;
 };
 
 }  // namespace tessel::dense

@@ -167,6 +167,8 @@ void ElementList::fetch(const Array& source) {
   rows_ = {reinterpret_cast<const char*>(none_.data()), fetch_ ? fetch_->take(0) : nullptr};
   for (const Tile& tile : source.tiles()) rows_.push_back(first_root(tile));
   next_ = 0;
+  seal_.use("a list of the positions that a statement reads",
+            [this](Flat& flat) { flat(elements_); });
 }
 
 void ElementList::copy_next(std::size_t count, char* to, const Index* places) {
@@ -200,6 +202,7 @@ void Scatter::plan(Team& team, const Array& values, const Array& target) {
                               std::iota(turns, turns + length, all.offset_of(first));
                             });
   std::vector<std::int64_t> winners;
+  seal_.open();
   stored_.clear();
   for (int i = 0; i < target.owned().size(); ++i) {
     const std::span<const Index> roots = latest.reached(i);
@@ -216,6 +219,8 @@ void Scatter::run(Team& team, const Array& values, const Array& positions, Array
                "a scatter's values must lie with its positions");
   const bool is_new = known_.update(team, positions, values, target);
   if (is_new) plan(team, values, target);
+  seal_.use("a list of the positions that a statement stores to",
+            [this](Flat& flat) { flat(stored_); });
   winners_->fetch(values);
   for (std::size_t i = 0; i < stored_.size(); ++i)
     winners_->copy_next(stored_[i].size(), first_root(target.tiles()[i]), stored_[i].data());

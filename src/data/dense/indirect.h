@@ -60,6 +60,7 @@ class ElementList {
   Bytes none_;
   std::optional<scatter::Fetch> fetch_;
   std::size_t next_ = 0;
+  DerivedSeal seal_;
 };
 
 /// target[i] = source at positions[i].
@@ -85,6 +86,7 @@ class Scatter {
   std::vector<std::vector<scatter::Index>> stored_;  // By this worker's tiles of the target.
   std::vector<Box> written_;                         // Around each tile's of those.
   std::optional<ElementList> winners_;
+  DerivedSeal seal_;
 };
 
 /// Adds to each element of the target the total of the values[i] whose positions[i] name it. Totals

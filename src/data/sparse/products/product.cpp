@@ -10,7 +10,17 @@ namespace tessel::sparse {
 
 void SideOperand::update(const SidePlan& link, const dense::Array& array, bool by_slot,
                          bool by_block) {
-  if (version_ == array.version()) return;
+  if (version_ != array.version()) copy(link, array, by_slot, by_block);
+  seal_.use("a copy of a product's operand", [this](Flat& flat) {
+    if (fetch_) add_buffer(flat, fetch_->memory());
+    for (const Buffer& blocks : blocks_)
+      if (block_bytes_ > 0) add_buffer(flat, blocks);
+  });
+}
+
+void SideOperand::copy(const SidePlan& link, const dense::Array& array, bool by_slot,
+                       bool by_block) {
+  seal_.open();
   TESSEL_CHECK(array.layout() == *link.layout,
                "an operand is not laid out like its product's side");
   version_ = array.version();

@@ -41,11 +41,14 @@ class SideOperand {
   }
 
  private:
+  void copy(const SidePlan& link, const dense::Array& array, bool by_slot, bool by_block);
+
   std::optional<std::uint64_t> version_;
   std::optional<scatter::Fetch> fetch_;
   std::vector<const char*> slots_;
   std::vector<Buffer> blocks_;
   std::size_t block_bytes_ = 0;
+  DerivedSeal seal_;
 };
 
 /// y = A x or y = A^T x, computed over and over: a fetch of x, a kernel, and an ordered reduce.

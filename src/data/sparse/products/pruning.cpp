@@ -178,6 +178,19 @@ void PrunedPanels::add(const Panel& panel, std::size_t element_bytes, const bool
   });
 }
 
+void PrunedPanels::flatten(Flat& flat) const {
+  flat(panels_);
+  for (const Buffer& buffer : memory_) add_buffer(flat, buffer);
+}
+
+std::span<const Panel> Pruning::Known::use_copy() {
+  seal.use("a copy of some rows of a matrix", [this](Flat& flat) {
+    flat(bits);
+    copy->flatten(flat);
+  });
+  return copy->all();
+}
+
 std::span<const Panel> Pruning::panels_for(std::span<const Panel> whole, std::size_t element_bytes,
                                            std::span<const bool> wanted) {
   // To copy a row costs about as much as to multiply by this many.
@@ -195,12 +208,14 @@ std::span<const Panel> Pruning::panels_for(std::span<const Panel> whole, std::si
     if (known_.size() < kMostMasks) known_.push_back({std::move(bits)});
   } else if (known->copy) {
     misses_ = 0;
-    return known->copy->all();
+    return known->use_copy();
   } else if (!is_full_) {
     PrunedPanels copy(whole, element_bytes, wanted.data());
     kept_nonzeros_ += copy.nonzeros();
     is_full_ = kept_nonzeros_ > count_nonzeros(whole);
-    return (is_full_ ? passing_ : known->copy).emplace(std::move(copy)).all();
+    if (is_full_) return passing_.emplace(std::move(copy)).all();
+    known->copy = std::move(copy);
+    return known->use_copy();
   }
   if (kRowsPerCopy * count > wanted.size()) return whole;
   return passing_.emplace(whole, element_bytes, wanted.data()).all();

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "base/derived_seal.h"
 #include "data/sparse/assembly/panels.h"
 
 namespace tessel::sparse {
@@ -21,6 +22,7 @@ class PrunedPanels {
 
   std::span<const Panel> all() const { return panels_; }
   std::size_t nonzeros() const { return nonzeros_; }
+  void flatten(Flat& flat) const;
 
  private:
   template <class Index>
@@ -42,6 +44,9 @@ class Pruning {
   struct Known {
     std::vector<std::uint8_t> bits;
     std::optional<PrunedPanels> copy;
+    DerivedSeal seal;
+
+    std::span<const Panel> use_copy();
   };
 
   std::vector<Known> known_;

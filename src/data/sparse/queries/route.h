@@ -29,6 +29,8 @@ class RouteToTables {
   /// As Fetch::has_arrived.
   bool has_arrived() { return fetch_->has_arrived(); }
   void finish();
+  /// Where the tables that are copies lie.
+  const Buffer& memory() const { return fetch_->memory(); }
 
   /// For each element of the table, whether another worker owns it. Empty if none does.
   const std::vector<bool>& remote(int tile) const { return tables_[tile].remote; }

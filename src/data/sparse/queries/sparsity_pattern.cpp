@@ -87,14 +87,15 @@ Slots find_lines(const EntryList& list, const Shape& shape, Dimensions dimension
   return lines;
 }
 
-const std::vector<Slots>& remember(std::vector<Slots>& known, const Sorted& entries,
+const std::vector<Slots>& remember(SparsityPattern::SlotsOfTiles& known, const Sorted& entries,
                                    Dimensions dimensions, auto make) {
-  for (const EntryList& list : std::span(entries.tiles).subspan(known.size())) {
+  for (const EntryList& list : std::span(entries.tiles).subspan(known.tiles.size())) {
     if (list.size() > std::numeric_limits<std::uint32_t>::max())
       throw UserError("a tile has over 4 billion nonzeros of one array; use more `--tiles`");
-    known.push_back(make(list, entries.shape, dimensions));
+    known.tiles.push_back(make(list, entries.shape, dimensions));
   }
-  return known;
+  known.seal.use("a list of a sparse array's positions", [&](Flat& flat) { flat(known.tiles); });
+  return known.tiles;
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "base/derived_seal.h"
 #include "data/sparse/sorted.h"
 
 namespace tessel::sparse {
@@ -23,6 +24,11 @@ class SparsityPattern {
     std::vector<std::int64_t> positions;
     /// Each entry's slot; but from `lines`, where each slot's entries end.
     LargeVector<std::uint32_t> numbers;
+    TESSEL_FIELDS(positions, numbers)
+  };
+  struct SlotsOfTiles {
+    std::vector<Slots> tiles;
+    DerivedSeal seal;
   };
 
   /// Says which of two was made first, alike on all workers.
@@ -37,7 +43,7 @@ class SparsityPattern {
  private:
   static std::uint64_t next_serial();
 
-  std::map<unsigned long, std::vector<Slots>> slots_, lines_;
+  std::map<unsigned long, SlotsOfTiles> slots_, lines_;
 };
 
 /// The distinct positions, and the slot of each one given.
