@@ -92,3 +92,21 @@ Two terms were added first, since they cannot matter at 25 Gb/s and must here: a
 
 **The prediction,** written before the job's times were seen. The slowest machine had memory at 22.9 GB/s, a link of 56.5 MB/s, a hop of 5.9 ms, a disk of 1.4 GB/s and syncs of 0.36 ms.
 So placing takes 69.6 s, an iteration 0.894 s, a save 67 s, and a recovery 182 s, or 183 from silence.
+
+**The answer is no: the model is too pessimistic there, and only an iteration comes near a quarter.** One calm run of 130 iterations, and one in which a machine was cut off at iteration 67 and another killed after the recovery. The build was 8190d298.
+
+| Seconds | Predicted | Measured | Ratio | Afterwards, with the median link |
+|---|--:|--:|--:|--:|
+| Placing | 69.6 | 38.9 | 1.8 | 31 |
+| An iteration | 0.894 | 0.772 calm, 0.694 in the other | 1.16, 1.29 | |
+| A save | 67 | 59 and 48 calm; 39, 35 and 40 | 1.7 | 26 |
+| A recovery from silence | 183 | 53, of which 5.0 to notice | 3.5 | 76 |
+| From a kill | 182 | 62 | 2.9 | 75 |
+
+The exact sums were right, and the two runs printed the same 17 digits and the same weighted sum of the model's cells. So surviving workers, relays and lodging work at this size.
+- **One probe decided three terms.** The slowest link had 57 MB/s, the tenth slowest 112 and the median 146. A link here is processor time in a tunnel, and varies by the minute. The last column is no prediction, and it shows that no one figure fits all three.
+- **The model recovers the fullest machine,** with five times the mean operator, over the slowest link. We lost two ordinary ones. That is a bound, and should have been compared as one.
+- **Silence took 5 s to notice, and not 1.4,** because a probe's patience is a quarter of the last set-up. The model now has that rule.
+- The spare was twice named for its busy disk while it fetched its copies, and twelve namings for processor or network came mostly while the tunnels were busy. None led to a swap.
+
+This took 108 core-hours. A first cluster, of 26, was given back unused: we had put the build where it could not be copied from.

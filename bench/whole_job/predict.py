@@ -32,6 +32,7 @@ SENT_BYTES_A_NONZERO = 16  # To place it: bench/real_size/run.py.
 FULLEST = 5  # The nonzeros of the fullest tile or machine, over the mean: docs/scaling.md.
 MOST_STREAMS = 512  # Writers of a file, unless there are more machines: `streams_for` in data/dense/file_order.cpp.
 MOST_LOST = 50  # Iterations, by promise 3. A histogram is made as often.
+MOST_SILENCE_S = 5  # Accounts::patience_s
 PASSES, FAN_OUT = 11, 32  # A recovery's orders and reports, each of which passes along the tree of machines.
 
 
@@ -135,7 +136,7 @@ class Model:
         copies, operator = counts["saves_to_a_spare"] * self.saved_bytes, FULLEST * BYTES_A_NONZERO * NONZEROS_A_CELL * site.cells_a_machine
         loading_s = (copies / 2 + operator) / (1e9 * site.workers * site.loaded_gb_s)
         return [
-            Term("noticing", counts["silence_s"], 0.3, "as timed here"),
+            Term("noticing", min(MOST_SILENCE_S, max(counts["silence_s"], self.reading().seconds / 4)), 0.3, "as timed here, or a quarter of the set-up"),
             Term("regrouping", site.machines * counts["recovery_s_a_machine"], 0,
                  f"{1e3 * counts['recovery_s_a_machine']:.2f} ms of the coordinator for each machine"),
             Term("recalling", site.workers * counts["recall_s_a_worker"], 0, f"{1e3 * counts['recall_s_a_worker']:.1f} ms for each of a machine's workers, as timed here"),
