@@ -90,7 +90,7 @@ def roles(tessel: Tessel) -> tuple[int, list[int]]:
     return coordinator, [machine["pid"] for machine in machines if machine["workers"] and not machine["coordinator"]]
 
 
-def rehearse(tessel: Tessel, machines: int, patience: float, slower: float) -> None:
+def rehearse(tessel: Tessel, machines: int, patience: float, slower: float, only_starts: bool) -> None:
     events = tessel.directory / "events"
     began, before = time.monotonic(), network_counts()
     run = tessel.start("run", tessel.write(PROGRAM), "-n", machines, "--simulate-machines", machines, "--spares", 2, "--job", "job",
@@ -120,6 +120,9 @@ def rehearse(tessel: Tessel, machines: int, patience: float, slower: float) -> N
         began, before = time.monotonic(), now
 
     phase("start", "started", 1)
+    if only_starts:
+        print("failures:", [event["what"] for event in events_in(events, "failed")])
+        return
     phase("two saves", "saved", 2)
     coordinator, others = roles(tessel)
     for losses, name in enumerate(["a node", "the coordinator"], 1):
@@ -139,6 +142,7 @@ def main() -> None:
     parser.add_argument("machines", type=int)
     parser.add_argument("--patience", type=float, default=300, help="seconds for each phase")
     parser.add_argument("--slower", type=float, default=1, help="hold the coordinator and the keeper to 1/SLOWER of a core")
+    parser.add_argument("--only-start", action="store_true")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
     if not args.inside:
@@ -146,7 +150,7 @@ def main() -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with tempfile.TemporaryDirectory() as directory, Tessel(directory) as tessel:
         try:
-            rehearse(tessel, args.machines, args.patience, args.slower)
+            rehearse(tessel, args.machines, args.patience, args.slower, args.only_start)
         except BaseException:
             print(*(line[:300] for line in (tessel.directory / "events").read_text().splitlines()[-20:]), sep="\n")
             raise

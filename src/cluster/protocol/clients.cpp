@@ -37,9 +37,9 @@ void Clients::hear(const Peer& client, const Logged& logged) {
   forget_lines(logged.lines);
 }
 
-void Clients::tick() {
+void Clients::tick(int patience) {
   for (auto& [client, silence] : silences_) ++silence;
-  std::erase_if(silences_, [](auto& one) { return one.second >= ticks::silence; });
+  std::erase_if(silences_, [&](auto& one) { return one.second >= patience; });
 }
 
 void Clients::tell(Event event) {

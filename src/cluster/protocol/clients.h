@@ -28,7 +28,7 @@ class Clients {
   bool has(const Peer& client) const { return silences_.contains(client); }
   bool empty() const { return silences_.empty(); }
   void hear(const Peer& client, const Logged& logged);
-  void tick();
+  void tick(int patience);
 
   void tell(Event event);
   void tell_saved(const Witness& saved);

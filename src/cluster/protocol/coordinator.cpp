@@ -40,6 +40,9 @@ Coordinator::Coordinator(Relays& messenger, Takeover takeover)
     hastily_dropped_.insert(takeover.predecessor->hastily_dropped);
     clients_.tell({Event::Kind::failed, iteration_, *takeover.predecessor->failure});
   }
+  constexpr int kMostWithoutACrowd = 100;
+  start_patience_.note(job_.machines + job_.spares > kMostWithoutACrowd &&
+                       (occasion_ <= Occasion::restart || takeover.is_crowded));
   prepare();
   invite_contacts();
 }
@@ -80,14 +83,14 @@ std::optional<Unheard> Coordinator::unheard() const {
 
 void Coordinator::receive(const Peer& from, Message message) {
   match(
-      message, [&](FindCoordinator&) { messenger_.send(from, Invitation{claim()}); },
+      message, [&](FindCoordinator&) { messenger_.send(from, invitation()); },
       [&](StatusRequest&) { messenger_.send(from, status()); },
       [&](Join& join) { enrol(from, std::move(join)); }, [&](Attach& what) { attach(from, what); },
       [&](Logged& logged) {
         if (clients_.has(from)) {
           clients_.hear(from, logged);
         } else {
-          messenger_.send(from, Invitation{claim()});
+          messenger_.send(from, invitation());
         }
       },
       [&](Memory& memory) {
@@ -122,8 +125,7 @@ void Coordinator::receive(const Peer& from, Message message) {
       [&](auto&) {
         auto follower = followers_.find(from);
         if (follower != followers_.end()) return hear(from, follower->second, std::move(message));
-        if (std::holds_alternative<HeartbeatReply>(message))
-          messenger_.send(from, Invitation{claim()});
+        if (std::holds_alternative<HeartbeatReply>(message)) messenger_.send(from, invitation());
       });
 }
 
@@ -295,13 +297,12 @@ void Coordinator::drop(const Peer& peer, const std::string& why) {
 void Coordinator::tick() {
   ++now_;
   ++archiving_.age;
-  clients_.tick();
+  tend_patience();
+  clients_.tick(start_patience_.silence());
   if (now_ % ticks::second == 0) accounts_.pass_a_second();
   watch_for_silence();
-  if (now_ % ticks::heartbeat == 0) {
-    const Ticks gap = ticks::first_heartbeats(int(followers_.size()));
-    heartbeat(occasion_ <= Occasion::restart && gap > ticks::heartbeat ? gap : 0);
-  }
+  if (now_ % ticks::heartbeat == 0 || (start_patience_.is_crowded() && woken_ == now_ - 1))
+    heartbeat(start_patience_.between_heartbeats());
   if (now_ % ticks::call == 0) invite_contacts();
   if (pause_) ++paused_for_;
   if (last_notice_) drain();
@@ -324,7 +325,8 @@ Heartbeat Coordinator::make_heartbeat() const {
           .has_crash = phase && phase->crash,
           .is_stopping = stopping_since_ || last_notice_ || is_over(),
           .needs = needs_,
-          .patience = patience_of_probes()};
+          .patience = patience_of_probes(),
+          .is_crowded = start_patience_.is_crowded()};
 }
 
 void Coordinator::heartbeat(Ticks least_gap) {
@@ -352,7 +354,7 @@ void Coordinator::invite_contacts() {
   for (Peer& peer : messenger_.look_up()) peers.insert(std::move(peer));
   for (const Peer& peer : peers) {
     if (peer == self_ || followers_.contains(peer) || clients_.has(peer)) continue;
-    messenger_.send(peer, Invitation{claim()});
+    messenger_.send(peer, invitation());
   }
 }
 

@@ -22,6 +22,7 @@
 #include "cluster/protocol/crash_loops.h"
 #include "cluster/protocol/leader.h"
 #include "cluster/protocol/networks.h"
+#include "cluster/protocol/patience.h"
 #include "cluster/protocol/relays.h"
 #include "cluster/protocol/salvage.h"
 #include "cluster/protocol/suspects.h"
@@ -52,6 +53,7 @@ struct Takeover {
   Needs needs;
   std::vector<double> failures_s;
   Accounts accounts;
+  bool is_crowded = false;  // As in `Patience`.
 };
 
 /// Watches the nodes that follow it, gathers their promises for an epoch, and does so again after
@@ -61,6 +63,7 @@ class Coordinator {
   Coordinator(Relays& messenger, Takeover takeover);
 
   Claim claim() const;
+  Invitation invitation() const { return {claim(), start_patience_.is_crowded()}; }
   bool leads() const { return leader() != nullptr; }
   Status status() const;
   /// Nothing until its followers have been told that the job is over.
@@ -79,7 +82,7 @@ class Coordinator {
   void lost(const Peer& peer);
   void tick();
   /// It has stood still for so long that the job may have gone on without it.
-  void note_sleep() { woken_ = now_; }
+  void note_sleep();
   /// Sends its followers and clients to one with a better claim, or to nobody if it resigns.
   void give_way(const Peer& successor);
 
@@ -222,6 +225,7 @@ class Coordinator {
 
   // silence.cpp
   int patience_of_probes() const;
+  void tend_patience();
   void watch_for_silence();
   std::set<Peer> lookouts_for(const Peer& silent) const;
   void note_unanswered(const Peer& silent);
@@ -344,6 +348,7 @@ class Coordinator {
   // What outlasts an epoch.
   std::int64_t iteration_ = 0;
   job::Point furthest_saved_;
+  Patience start_patience_;
   std::string last_caveat_;  // Of any epoch so far.
   NetworkChoice network_;
   Archiving archiving_;

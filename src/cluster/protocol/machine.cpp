@@ -56,7 +56,7 @@ void Machine::take(const Peer& from, Message message) {
     handed_job_ = appoint->job;
     predecessor_.reset();
     coordinate(std::move(appoint->job), 0);
-    return world_.messenger.send(from, Invitation{followed_});
+    return world_.messenger.send(from, coordinator_->invitation());
   }
   if (is<Heartbeat, Prepare, Halt, ArchiveRequest, End>(message)) {
     if (from == followed_.coordinator) return obey(std::move(message));
@@ -94,10 +94,11 @@ void Machine::answer(const Peer& from, const Invitation& invitation) {
   // Otherwise its own coordinator calls only if it has given this node up.
   if (from == followed_.coordinator || followed_.coordinator.empty() ||
       invitation.claim > followed_ || (is_coordinator_overdue() && is_heir(from))) {
+    patience_.note(invitation.is_crowded);
     return follow(invitation.claim);
   }
   if (coordinator_) {
-    world_.messenger.send(from, Invitation{followed_});
+    world_.messenger.send(from, coordinator_->invitation());
   } else {
     redirect(from);
   }
@@ -133,6 +134,7 @@ void Machine::obey(Message message) {
 void Machine::hear(const Heartbeat& heartbeat) {
   followed_ = heartbeat.claim;
   joining_ = false;
+  patience_.note(heartbeat.is_crowded);
   company_ = heartbeat.followers;
   client_ = heartbeat.reception.life;
   if (heartbeat.claim.working) last_heartbeat_ = heartbeat;
@@ -238,6 +240,7 @@ void Machine::tick() {
   if (lingering_ > 0) --lingering_;
   if (ended_) return;
   const Relays::Batch batch(relays_);
+  patience_.tick();
   relays_.tick();
   member_.tick();
   lookout_.tick(member_.iteration());
@@ -249,11 +252,8 @@ void Machine::tick() {
     ended_ = coordinator_->ended();
     if (coordinator_->resignation()) resign();
   } else if (!followed_.coordinator.empty()) {
-    if (++silence_ >= ticks::silence) return lose_coordinator("stopped answering");
-    // The coordinator of a large job that is starting is late because it has too much to read.
-    const bool is_crowded = !last_heartbeat_.computing &&
-                            ticks::first_heartbeats(last_heartbeat_.followers) > ticks::heartbeat;
-    if (!is_crowded && silence_ >= ticks::second && silence_ % ticks::call == 0)
+    if (++silence_ >= patience_.silence()) return lose_coordinator("stopped answering");
+    if (!patience_.is_crowded() && silence_ >= ticks::second && silence_ % ticks::call == 0)
       member_.tell_health();
     if (silence_ % ticks::overdue == 0) ask_lookouts();
   } else if (alone_for_ > patience_s_ * ticks::second) {
@@ -309,7 +309,8 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
                     .archiving = last_heartbeat_.archiving,
                     .needs = last_heartbeat_.needs,
                     .failures_s = last_heartbeat_.failures_s,
-                    .accounts = last_heartbeat_.accounts};
+                    .accounts = last_heartbeat_.accounts,
+                    .is_crowded = patience_.is_crowded()};
   takeover.saved.include(member_.saved());
   takeover.iteration = std::max(takeover.iteration, takeover.saved.iteration);
   takeover.job = std::move(job);

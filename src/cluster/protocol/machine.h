@@ -52,7 +52,9 @@ class Machine {
   const Coordinator* coordinator() const { return coordinator_.get(); }
 
  private:
-  bool is_in_touch() const { return !followed_.coordinator.empty() && silence_ < ticks::recent; }
+  bool is_in_touch() const {
+    return !followed_.coordinator.empty() && (silence_ < ticks::recent || patience_.is_crowded());
+  }
   void take(const Peer& from, Message message);
   void answer(const Peer& from, const Invitation& invitation);
   void follow(const Claim& claim);
@@ -89,6 +91,7 @@ class Machine {
   Claim followed_;  // Its own, if it coordinates. Nobody's while it has no coordinator.
   Heartbeat last_heartbeat_;
   bool joining_ = false;  // Until the first heartbeat.
+  Patience patience_;
   int silence_ = 0, company_ = 0;
   std::int64_t alone_for_ = 0;
   std::set<Peer> hinted_;   // Who has been asked in this tick.

@@ -60,7 +60,8 @@ struct SubmitJob {
 /// A coordinator offers itself. Nodes answer with `Join`, and clients with `Attach`.
 struct Invitation {
   Claim claim;
-  TESSEL_FIELDS(claim)
+  bool is_crowded = false;  // As in `Patience`.
+  TESSEL_FIELDS(claim, is_crowded)
 };
 struct Join {
   NodeProfile profile;
@@ -99,9 +100,10 @@ struct Heartbeat {
   std::vector<double> failures_s;  // For the heirs, from `Pacer::failures`.
   Accounts accounts;               // Likewise.
   int patience = 0;                // As in `Probe`, or 0 if no machine is to be given up so.
+  bool is_crowded = false;         // As in `Patience`.
   TESSEL_FIELDS(claim, iteration, saved, logged_lines, printed_lines, probe, computing, followers,
                 newcomers, archiving, muster, reception, has_crash, is_stopping, needs, failures_s,
-                accounts, patience)
+                accounts, patience, is_crowded)
 };
 /// A node's answer to a heartbeat.
 struct HeartbeatReply {

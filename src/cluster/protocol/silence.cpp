@@ -11,8 +11,24 @@ namespace tessel::protocol {
 int Coordinator::patience_of_probes() const {
   const int needed = job_.may_shrink ? 2 : machines_needed(job_);
   const bool can_recover = job_.saves && occasion_ >= Occasion::succession && !is_over();
-  if (!can_recover || (leader() && std::ssize(followers_) <= needed)) return 0;
+  if (!can_recover || start_patience_.is_crowded() ||
+      (leader() && std::ssize(followers_) <= needed))
+    return 0;
   return int(accounts_.patience_s() * ticks::second);
+}
+
+void Coordinator::note_sleep() {
+  woken_ = now_;
+  // Its followers have had the ticks that it has missed.
+  for (auto& [peer, follower] : followers_) follower.last_heartbeat -= ticks::sleep;
+}
+
+void Coordinator::tend_patience() {
+  if (!start_patience_.is_crowded()) return;
+  if (!pause_) start_patience_.tick();
+  if (!(leader() && leader()->computing()) && !is_over()) return;
+  start_patience_.note(false);
+  for (auto& [peer, follower] : followers_) follower.silence = 0;  // They were seldom asked.
 }
 
 void Coordinator::watch_for_silence() {
@@ -21,7 +37,7 @@ void Coordinator::watch_for_silence() {
   for (auto& [peer, follower] : followers_) {
     // A spare holds up only the next epoch.
     const bool matters = preparing() || (leader() && leader()->is_holder(peer));
-    if (++follower.silence >= ticks::silence || (follower.is_unanswered && matters))
+    if (++follower.silence >= start_patience_.silence() || (follower.is_unanswered && matters))
       silent.push_back(peer);
     else if (patience > 0 && follower.silence % ticks::overdue == 0)
       for (const Peer& lookout : lookouts_for(peer))

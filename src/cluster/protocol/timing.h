@@ -17,7 +17,9 @@ inline constexpr int heartbeat = 3;  // Between heartbeats.
 inline constexpr int overdue = 5;    // A peer not heard for this long is probed. See lookout.h.
 inline constexpr int recent = 15;    // A peer heard within this is taken to be alive.
 inline constexpr int silence = 50;   // A peer not heard for this long is given up.
-inline constexpr int sleep = 35;     // A node that gets no tick for so long may have been given up.
+inline constexpr int crowded_silence =
+    200;                          // The same, at least, as a large job starts. See patience.h.
+inline constexpr int sleep = 35;  // A node that gets no tick for so long may have been given up.
 inline constexpr int settled = 1200;   // A coordinator that lasts so long is not just one of many.
 inline constexpr int call = 5;         // Between attempts to find other nodes.
 inline constexpr int relay = 3;        // For an acknowledgement by way of a relay. See relays.h.
@@ -59,10 +61,6 @@ inline constexpr int archive_retry = 600;  // At most, before one that failed is
 /// What the successor of a large job needs besides, to shake hands with all its machines. Whoever
 /// stood or searched meanwhile would begin as many handshakes, and slow it further.
 constexpr int calling_all(int machines) { return machines / 200 * second; }
-
-/// Between heartbeats to one machine, until the job first computes. Those of a large job would
-/// take most of the time that its coordinator needs to let the machines in and to set them up.
-constexpr int first_heartbeats(int machines) { return machines > 100 ? 3 * heartbeat : heartbeat; }
 
 /// For a new job's spares, which vote only if they come, and for the holders of a checkpoint that
 /// is about to be given up. If the others took long, so may they.

@@ -100,6 +100,7 @@ void Watcher::answer(const Peer& from, const Invitation& invitation) {
     return messenger_.send(from, Redirect{followed_.coordinator});
   }
   followed_ = invitation.claim;
+  patience_.note(invitation.is_crowded);
   has_followed_ = has_met_job_ = true;
   silence_ = 0;
   alone_for_ = 0;
@@ -249,6 +250,7 @@ void Watcher::hear(Message message) {
 
 void Watcher::hear(const Heartbeat& heartbeat) {
   followed_ = heartbeat.claim;
+  patience_.note(heartbeat.is_crowded);
   has_worked_ |= heartbeat.claim.working;
   followers_ = heartbeat.followers;
   is_job_stopping_ = heartbeat.is_stopping;
@@ -473,9 +475,10 @@ void Watcher::tick() {
   }
   if (ending_) return tick_ending();
   ++successions_.since_last;
+  patience_.tick();
   look_at_archive();
   if (followed_.coordinator.empty()) return tick_alone();
-  if (++silence_ >= ticks::silence) lose_coordinator();
+  if (++silence_ >= patience_.silence()) lose_coordinator();
 }
 
 void Watcher::tick_alone() {

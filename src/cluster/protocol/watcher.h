@@ -6,6 +6,7 @@
 
 #include "base/job/inputs.h"
 #include "cluster/protocol/diary.h"
+#include "cluster/protocol/patience.h"
 
 namespace tessel::protocol {
 
@@ -151,6 +152,7 @@ class Watcher {
   std::uint64_t attachments_ = 0;
   bool attaching_ = false;                      // Until the last `Attach` is answered.
   std::map<Peer, std::uint64_t> last_serials_;  // Of each coordinator's events.
+  Patience patience_;
   int silence_ = 0, followers_ = 0;
   std::int64_t alone_for_ = 0;
   std::uint64_t inputs_heard_ = 0;  // Since it attached.

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "rehearsal.h"
 
 namespace tessel::simulator {
@@ -114,6 +116,45 @@ TEST(Scale, HundredsThatAwaitTheRestCostTheCoordinatorLittleAndStay) {
   while (cluster.events[Kind::saved] < 1 && clock.now() < 60s) clock.step();
   EXPECT_EQ(cluster.events[Kind::saved], 1);
   EXPECT_EQ(cluster.events[Kind::failed], 0);
+}
+
+/// Runs the job until some have joined its first coordinator.
+Node& first_coordinator(Rehearsal& job) {
+  while (job.coordinator() == std::ssize(job.cluster.hosts)) job.clock.step();
+  job.run_for(3ms);
+  return *job.cluster.hosts[job.coordinator()].node;
+}
+
+TEST(Scale, AStartGoesOnHoweverSlowItsCoordinatorBecomes) {
+  Rehearsal job(150, 2);
+  std::map<Peer, int> joins;
+  bool has_started = false;
+  job.cluster.network.tap = [&, referee = job.cluster.network.tap](
+                                const Process& from, const Peer& to, const Message& message) {
+    referee(from, to, message);
+    joins[from.peer()] += std::holds_alternative<protocol::Join>(message);
+    if (const auto* event = std::get_if<protocol::Event>(&message))
+      has_started |= event->kind == Kind::started;
+  };
+  Node& coordinator = first_coordinator(job);
+  int naps = 0;
+  for (Time nap = 8s; !has_started && naps < 100; nap += 2s, ++naps) {
+    coordinator.freeze();
+    job.run_for(nap);
+    coordinator.thaw();
+    job.run_for(2ms);
+  }
+  EXPECT_GT(naps, 3);
+  ASSERT_TRUE(job.await(Kind::saved));
+  EXPECT_TRUE(coordinator.machine.leads());
+  EXPECT_EQ(std::ranges::max(joins | std::views::values), 1);
+  EXPECT_EQ(job.cluster.events[Kind::failed], 0);
+}
+
+TEST(Scale, ButOneThatNeverWakesIsReplaced) {
+  Rehearsal job(150, 2);
+  first_coordinator(job).freeze();
+  EXPECT_TRUE(job.await(Kind::saved, 120s));
 }
 
 /// The bytes of all messages, from a start through the loss of the coordinator.
