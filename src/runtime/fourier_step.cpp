@@ -25,12 +25,11 @@ dense::Array array_over(Layout layout, const collectives::Team& team, std::size_
                       Contents::anything);
 }
 
-/// Room for the array's values, cut like `pencils`, unless it is cut so itself.
-std::optional<dense::Array> room_for(const dense::Array& array, const Layout& pencils,
+/// Room for the array's values in that layout, unless it has it already.
+std::optional<dense::Array> room_for(const dense::Array& array, const dense::SharedLayout& layout,
                                      const collectives::Team& team) {
-  Layout layout = pencils.carried_to(array.region());
-  if (layout == array.layout()) return std::nullopt;
-  return array_over(std::move(layout), team, array.element_bytes());
+  if (*layout == array.layout()) return std::nullopt;
+  return dense::Array(layout, {array.element_bytes()}, team.own_tiles(), Contents::anything);
 }
 
 /// How many rows a lone line of this length is folded into, if it is long and its factors allow.
@@ -104,13 +103,23 @@ void twiddle(const dense::Tile& rows, std::int64_t length, bool inverse) {
 
 }  // namespace
 
+void FourierStep::choose_pencils(const dense::Array& source, const dense::Region& target) {
+  const dense::SharedLayout usual = worker_.instances.registry().layout_of(source.region());
+  if (pencils_.own == source.shared_layout() && pencils_.usual == usual &&
+      pencils_.after->region() == target)
+    return;
+  const Layout pencils = pencils_of(source.layout(), *usual, step_.dimension);
+  pencils_ = {source.shared_layout(), usual,
+              std::make_shared<Layout>(pencils.carried_to(source.region())),
+              std::make_shared<Layout>(pencils.carried_to(target))};
+}
+
 void FourierStep::run() {
   const dense::Array& source = worker_.instances.for_reading(step_.source);
   Instance& result = worker_.instances[step_.target];
-  const Layout pencils = pencils_of(
-      source.layout(), *worker_.instances.registry().layout_of(source.region()), step_.dimension);
+  choose_pencils(source, result.region);
   if (worker_.plan.arrays[step_.target].stays_transposed)
-    worker_.instances.lay_out(result, pencils.carried_to(result.region));
+    worker_.instances.lay_out(result, *pencils_.after);
   dense::Array& target = worker_.instances.for_writing(result);
   if (source.region().size() == 0) return;
   const std::int64_t length =
@@ -123,14 +132,14 @@ void FourierStep::run() {
                      : run_as_matrix<double>(source, target, *rows);
   }
 
-  std::optional<dense::Array> from = room_for(source, pencils, worker_.team),
-                              to = room_for(target, pencils, worker_.team);
-  if (from) dense::redistribute(worker_.team, source, *from);
+  std::optional<dense::Array> from = room_for(source, pencils_.before, worker_.team),
+                              to = room_for(target, pencils_.after, worker_.team);
+  if (from) there_.run(worker_.team, source, *from);
   for (const dense::Tile& tile : (from ? *from : source).tiles())
     transform_lines(step_.kind, tile, (to ? *to : target).tile(tile.number).patch, step_.dimension,
                     length);
   from.reset();
-  if (to) dense::redistribute(worker_.team, *to, target);
+  if (to) back_.run(worker_.team, *to, target);
   target.mark_written();
 }
 

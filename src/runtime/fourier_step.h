@@ -4,11 +4,12 @@
 #include <memory>
 
 #include "base/fourier/transform.h"
+#include "data/dense/transfer.h"
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
 
-/// Runs one plan::Fourier, and keeps its tables from one time to the next.
+/// Runs one plan::Fourier, and keeps its tables and its plans from one time to the next.
 ///
 /// Each line is transformed whole by one worker, so no bit depends on the layout. If the source's
 /// layout cuts the lines, it is first transposed into pencils, and the result back out of them. An
@@ -25,6 +26,13 @@ class FourierStep {
     DerivedSeal seal;
   };
 
+  /// The pencils, and what they follow from.
+  struct Pencils {
+    dense::SharedLayout own, usual;     // Of the source's region.
+    dense::SharedLayout before, after;  // Of its region, and of the target's.
+  };
+
+  void choose_pencils(const dense::Array& source, const dense::Region& target);
   template <class T>
   void run_as_matrix(const dense::Array& source, dense::Array& target, std::int64_t rows);
   void transform_lines(fourier::Kind kind, const dense::Tile& source, const dense::Patch& target,
@@ -32,6 +40,8 @@ class FourierStep {
 
   Worker& worker_;
   const plan::Fourier& step_;
+  Pencils pencils_;
+  dense::Redistribution there_, back_;
   std::int64_t length_ = 0;
   std::map<std::pair<fourier::Kind, std::int64_t>, Kept> transforms_;
 };

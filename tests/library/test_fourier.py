@@ -88,6 +88,21 @@ def test_any_dimensions_give_the_same_bits_in_every_layout(tessel, shape, type):
         assert all(other[name].tobytes() == first[name].tobytes() for other in others), name
 
 
+def test_plans_follow_shapes_that_change_from_trip_to_trip(tessel):
+    text = """
+    for k in 0..6 {
+      region Plane = [0..20 + 6 * (k div 2), 0..19]
+      var x: [Plane] f64
+      [(i, j) in Plane] x = sin(i * j + k)
+      write irfft(rfft(x, (0, 1)), 18 + k % 2, (0, 1)) to "y{k}.npy"
+    }
+    """
+    found = outputs(tessel, text, "-n", 3, "--tiles", 4)
+    for k in range(6):
+        i, j = np.indices((20 + 6 * (k // 2), 19))
+        assert_close(found[f"y{k}"], np.fft.irfft2(np.fft.rfft2(np.sin(i * j + k)), (len(i), 18 + k % 2)), "f64", k)
+
+
 @pytest.mark.parametrize("n", [1 << 20, 3**4 * 5**3 * 7 * 11, 100_003, 17 * 4001])
 @pytest.mark.parametrize("type", ["f32", "f64"])
 def test_one_long_line(tessel, type, n):

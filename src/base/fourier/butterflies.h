@@ -1,5 +1,5 @@
-// The complex FFT: Stockham's self-sorting passes if a length has only small prime factors, and
-// otherwise Bluestein's convolution. `V` is the float type `T`, or a vector of them.
+// The complex FFT: Cooley and Tukey's passes, in place, if a length has only small prime factors,
+// and otherwise Bluestein's convolution. `V` is the float type `T`, or a vector of them.
 #pragma once
 
 #include <algorithm>
@@ -61,51 +61,78 @@ inline bool is_smooth(std::int64_t length) {
   return length == 1;
 }
 
+/// Decimation in frequency: a pass splits each block into a few shorter ones.
 template <class T>
-class Stockham {
+class Passes {
  public:
-  explicit Stockham(std::int64_t length) : roots_(length) {
-    for (std::int64_t k = 0; k < length; ++k) roots_[k] = root_of_unity<T>(k, length);
-    radices_ = radices_of(length);
-  }
-
-  std::int64_t length() const { return roots_.size(); }
-  TESSEL_FIELDS(roots_)
-
-  /// Leaves the transform of `x` in `x`. It may trade the two buffers, and spoils `spare`.
-  template <class V>
-  void run(Complex<V>*& x, Complex<V>*& spare) const {
-    std::int64_t done = 1;
-    for (const int radix : radices_) {
-      if (radix == 4) pass<4>(done, x, spare);
-      if (radix == 2) pass<2>(done, x, spare);
-      if (radix == 3) pass<3>(done, x, spare);
-      if (radix == 5) pass<5>(done, x, spare);
-      if (radix == 7) pass<7>(done, x, spare);
-      if (radix == 11) pass<11>(done, x, spare);
-      if (radix == 13) pass<13>(done, x, spare);
-      done *= radix;
-      std::swap(x, spare);
+  explicit Passes(std::int64_t length) : places_(1) {
+    std::vector<Complex<T>> roots(length);
+    for (std::int64_t k = 0; k < length; ++k) roots[k] = root_of_unity<T>(k, length);
+    for (std::int64_t rest = length, block = length; const int radix : radices_of(rest)) {
+      const std::int64_t part = block / radix, blocks = length / block;
+      Pass& pass = passes_.emplace_back(Pass{radix, block});
+      for (int j = 0; j < radix; ++j) pass.roots.push_back(roots[j * part * blocks]);
+      for (std::int64_t i = 0; i < part; ++i)
+        for (int j = 1; j < radix; ++j) pass.twiddles.push_back(roots[j * i * blocks]);
+      for (std::int64_t k = 0; k < (radix - 1) * blocks; ++k) places_.push_back(places_[k] + part);
+      block = part;
     }
   }
 
+  std::int64_t length() const { return places_.size(); }
+  /// Where `run` leaves a frequency.
+  std::int64_t place_of(std::int64_t k) const { return places_[k]; }
+
+  /// It goes depth first, so that a block is finished while it is in the cache.
+  template <class V>
+  void run(Complex<V>* x) const {
+    constexpr std::int64_t kCached = (16 << 10) / sizeof(Complex<V>);
+    std::int64_t leaf = length();
+    for (const Pass& pass : passes_)
+      if (leaf > kCached) leaf /= pass.radix;
+    for (std::int64_t start = 0; start < length(); start += leaf) {
+      for (const Pass& pass : passes_) {
+        const std::int64_t span = std::max(pass.block, leaf);
+        if (span > leaf && start % span != 0) continue;
+        if (pass.radix == 4) split<4>(pass, x + start, span);
+        if (pass.radix == 2) split<2>(pass, x + start, span);
+        if (pass.radix == 3) split<3>(pass, x + start, span);
+        if (pass.radix == 5) split<5>(pass, x + start, span);
+        if (pass.radix == 7) split<7>(pass, x + start, span);
+        if (pass.radix == 11) split<11>(pass, x + start, span);
+        if (pass.radix == 13) split<13>(pass, x + start, span);
+      }
+    }
+  }
+
+  TESSEL_FIELDS(passes_, places_)
+
  private:
-  /// Splits each of `done` interleaved transforms into kRadix shorter ones.
+  struct Pass {
+    int radix;
+    std::int64_t block;  // The length that it splits.
+    std::vector<Complex<T>> roots, twiddles;
+    TESSEL_FIELDS(roots, twiddles)
+  };
+
+  /// Splits all the blocks in `span` elements.
   template <int kRadix, class V>
-  void pass(std::int64_t done, const Complex<V>* from, Complex<V>* to) const {
-    const std::int64_t part = length() / kRadix;
+  static void split(const Pass& pass, Complex<V>* elements, std::int64_t span) {
+    const std::int64_t block = pass.block, part = block / kRadix;
     Complex<T> roots[kRadix], twiddles[kRadix];
-    for (int j = 0; j < kRadix; ++j) roots[j] = roots_[j * part];
-    for (std::int64_t first = 0; first < part; first += done) {
-      for (int j = 1; j < kRadix; ++j) twiddles[j] = roots_[j * first];
-      for (std::int64_t i = 0; i < done; ++i) {
+    std::copy_n(pass.roots.begin(), kRadix, roots);
+    const Complex<T>* table = pass.twiddles.data();
+    for (std::int64_t first = 0; first < part; ++first) {
+#pragma GCC unroll 16
+      for (int j = 1; j < kRadix; ++j) twiddles[j] = *table++;
+      for (std::int64_t i = first; i < span; i += block) {
         Complex<V> x[kRadix];
 #pragma GCC unroll 16
-        for (int j = 0; j < kRadix; ++j) x[j] = from[first + i + j * part];
+        for (int j = 0; j < kRadix; ++j) x[j] = elements[i + j * part];
         butterfly(x, roots);
 #pragma GCC unroll 16
         for (int j = 0; j < kRadix; ++j)
-          to[kRadix * first + i + j * done] = j == 0 || first == 0 ? x[j] : x[j] * twiddles[j];
+          elements[i + j * part] = j == 0 || first == 0 ? x[j] : x[j] * twiddles[j];
       }
     }
   }
@@ -153,8 +180,8 @@ class Stockham {
     }
   }
 
-  std::vector<Complex<T>> roots_;
-  std::vector<int> radices_;
+  std::vector<Pass> passes_;
+  std::vector<std::int64_t> places_;
 };
 
 /// Of any length n. Since jk = (j^2 + k^2 - (k - j)^2) / 2, a transform is a convolution with the
@@ -164,31 +191,37 @@ class ComplexFft {
  public:
   explicit ComplexFft(std::int64_t length) : passes_(working_length(length)) {
     if (passes_.length() == length) return;
-    std::vector<Complex<T>> buffers(2 * room());
-    Complex<T>*response = buffers.data(), *spare = response + room();
+    std::vector<Complex<T>> response(room());
     for (std::int64_t k = 0, square = 0; k < length;
          square = (square + 2 * k++ + 1) % (2 * length)) {
       chirp_.push_back(root_of_unity<T>(square, 2 * length));
       response[k] = response[(room() - k) % room()] = scaled(conjugate(chirp_[k]), 1 / T(room()));
     }
-    passes_.run(response, spare);
-    response_.assign(response, response + room());
+    passes_.run(response.data());
+    for (std::int64_t k = 0; k < room(); ++k) response_.push_back(response[place_of(k)]);
   }
 
   /// How many elements each buffer needs.
   std::int64_t room() const { return passes_.length(); }
 
-  /// As Stockham::run.
+  std::int64_t place_of(std::int64_t k) const { return passes_.place_of(k); }
+
+  /// Leaves frequency k of `x` in `x[place_of(k)]`. It may trade the two buffers, and spoil
+  /// `spare`.
   template <class V>
   void run(Complex<V>*& x, Complex<V>*& spare) const {
-    if (chirp_.empty()) return passes_.run(x, spare);
     const std::int64_t length = chirp_.size();
-    for (std::int64_t k = 0; k < room(); ++k) x[k] = k < length ? x[k] * chirp_[k] : Complex<V>{};
-    passes_.run(x, spare);
-    for (std::int64_t k = 0; k < room(); ++k) x[k] = conjugate(x[k] * response_[k]);
-    passes_.run(x, spare);
-    for (std::int64_t k = 0; k < length; ++k) x[k] = conjugate(x[k]) * chirp_[k];
+    if (length > 0) {
+      for (std::int64_t k = 0; k < room(); ++k) x[k] = k < length ? x[k] * chirp_[k] : Complex<V>{};
+      passes_.run(x);
+      for (std::int64_t k = 0; k < room(); ++k) spare[k] = conjugate(x[place_of(k)] * response_[k]);
+      std::swap(x, spare);
+    }
+    passes_.run(x);
+    for (std::int64_t k = 0; k < length; ++k)
+      x[place_of(k)] = conjugate(x[place_of(k)]) * chirp_[k];
   }
+
   TESSEL_FIELDS(passes_, chirp_, response_)
 
  private:
@@ -202,7 +235,7 @@ class ComplexFft {
     return best;
   }
 
-  Stockham<T> passes_;
+  Passes<T> passes_;
   std::vector<Complex<T>> chirp_, response_;
 };
 

@@ -1,5 +1,8 @@
 #include "base/fourier/transform.h"
 
+#include <bit>
+
+#include "base/fourier/bundle.h"
 #include "base/fourier/butterflies.h"
 #include "base/processor.h"
 
@@ -14,22 +17,6 @@ template <class T>
 struct Lanes<T, 1> {
   using Vector = T;
 };
-
-/// A line's floats, `parts` to an element, as one lane of consecutive vectors. Elements go a few at
-/// a time, so that neither side's cache lines are evicted before they are used up.
-template <int kParts, class T, class V>
-void for_each_float(std::span<const Line> lines, std::int64_t count, V* vectors, auto visit) {
-  constexpr std::int64_t kTogether = 16, kLanes = sizeof(V) / sizeof(T);
-  T* const floats = reinterpret_cast<T*>(vectors);
-  for (std::int64_t first = 0; first < count; first += kTogether)
-    for (std::size_t lane = 0; lane < lines.size(); ++lane) {
-      const Line line = lines[lane];
-      for (std::int64_t k = first; k < std::min(count, first + kTogether); ++k)
-#pragma GCC unroll 2
-        for (int part = 0; part < kParts; ++part)
-          visit(line, k, part, floats[(k * kParts + part) * kLanes + lane]);
-    }
-}
 
 template <class T>
 class TypedTransform final : public Transform {
@@ -76,64 +63,91 @@ class TypedTransform final : public Transform {
       char bytes[64];
     };
     const std::int64_t room = complex_.room() + 1;
-    std::vector<CacheLine> memory(2 * room * sizeof(Complex<V>) / sizeof(CacheLine) + 1);
-    Complex<V>*x = reinterpret_cast<Complex<V>*>(memory.data()), *spare = x + room;
+    const auto memory = std::make_unique_for_overwrite<CacheLine[]>(
+        2 * room * sizeof(Complex<V>) / sizeof(CacheLine) + 1);
+    Complex<V>*x = reinterpret_cast<Complex<V>*>(memory.get()), *spare = x + room;
     for (std::size_t first = 0; first < lines.starts.size(); first += kLanes) {
       LineBatch batch = lines;
       batch.starts =
           lines.starts.subspan(first, std::min<std::size_t>(kLanes, lines.starts.size() - first));
       load(batch, x, spare);
       complex_.run(x, spare);
-      store(batch, x, spare);
+      store(batch, x);
     }
   }
 
   /// Leaves in `x` what the complex FFT takes. An inverse is a forward transform between
   /// conjugates.
   template <class V>
-  void load(const LineBatch& lines, Complex<V>*& x, Complex<V>*& spare) const {
-    const auto read = [step = lines.from_step](Line line, std::int64_t k, int part, T& lane) {
-      lane = reinterpret_cast<const T*>(line.from + k * step)[part];
-    };
+  void load(const LineBatch& lines, Complex<V>* x, Complex<V>* spare) const {
     const std::int64_t half = length_ / 2;
     if (kind_ == Kind::rfft) {
       // Of an even length, samples 2k and 2k + 1 are read as one complex number.
       V* const samples = &(halved_ ? x : spare)->re;
-      for_each_float<1, T>(lines.starts, length_, samples, read);
+      Bundle<T, V, 1>(lines.starts, &Line::from, lines.from_step).read(0, length_, samples);
       for (std::int64_t k = 0; !halved_ && k < length_; ++k) x[k] = {samples[k], V{}};
+      return;
+    }
+    Bundle<T, V, 2>(lines.starts, &Line::from, lines.from_step)
+        .read(0, 2 * (kind_ == Kind::irfft ? half + 1 : length_),
+              &(kind_ == Kind::irfft && !halved_ ? spare : x)->re);
+    if (kind_ == Kind::ifft) {
+      for (std::int64_t k = 0; k < length_; ++k) x[k] = conjugate(x[k]);
+    } else if (kind_ == Kind::irfft && halved_) {
+      x[0].im = x[half].im = V{};
+      for (std::int64_t k = 0; 2 * k <= half; ++k) {
+        const Complex<V> low = conjugate(x[k]), high = conjugate(x[half - k]);
+        x[k] = untangled(low, high, k);
+        x[half - k] = untangled(high, low, half - k);
+      }
     } else if (kind_ == Kind::irfft) {
-      for_each_float<2, T>(lines.starts, half + 1, &spare->re, read);
       spare[0].im = V{};
-      if (halved_) spare[half].im = V{};
-      for (std::int64_t k = 0; halved_ && k < half; ++k)
-        x[k] = untangled(conjugate(spare[k]), conjugate(spare[half - k]), k);
-      for (std::int64_t k = 0; !halved_ && k < length_; ++k)
+      for (std::int64_t k = 0; k < length_; ++k)
         x[k] = k <= half ? conjugate(spare[k]) : spare[length_ - k];
-    } else {
-      for_each_float<2, T>(lines.starts, length_, &x->re, read);
-      for (std::int64_t k = 0; kind_ == Kind::ifft && k < length_; ++k) x[k] = conjugate(x[k]);
     }
   }
 
   template <class V>
-  void store(const LineBatch& lines, Complex<V>* x, Complex<V>* spare) const {
-    const auto write = [step = lines.to_step](Line line, std::int64_t k, int part, T lane) {
-      reinterpret_cast<T*>(line.to + k * step)[part] = lane;
+  void store(const LineBatch& lines, const Complex<V>* x) const {
+    const auto at = [&](std::int64_t k) -> const Complex<V>& { return x[complex_.place_of(k)]; };
+    // A power of two has an exact reciprocal.
+    const auto inverse = [&, is_exact = std::has_single_bit(std::uint64_t(length_)),
+                          length = T(length_), reciprocal = 1 / T(length_)](std::int64_t k) {
+      const Complex<V> z{at(k).re, 0 - at(k).im};
+      return is_exact ? scaled(z, reciprocal) : Complex<V>{z.re / length, z.im / length};
     };
     const std::int64_t half = length_ / 2;
-    if (kind_ == Kind::ifft || kind_ == Kind::irfft)
-      for (std::int64_t k = 0; k < (halved_ ? half : length_); ++k)
-        x[k] = {x[k].re / T(length_), (0 - x[k].im) / T(length_)};
-    if (kind_ == Kind::rfft) {
-      for (std::int64_t k = 0; halved_ && k <= half; ++k)
-        spare[k] = scaled(untangled(x[k < half ? k : 0], x[k > 0 ? half - k : 0], k), T(0.5));
-      for_each_float<2, T>(lines.starts, half + 1, &(halved_ ? spare : x)->re, write);
+    if (kind_ == Kind::ifft) {
+      write<2, V>(lines, 2 * length_, inverse);
+    } else if (kind_ == Kind::irfft && halved_) {
+      write<1, V>(lines, length_, inverse);
     } else if (kind_ == Kind::irfft) {
-      V* const samples = &(halved_ ? x : spare)->re;
-      for (std::int64_t k = 0; !halved_ && k < length_; ++k) samples[k] = x[k].re;
-      for_each_float<1, T>(lines.starts, length_, samples, write);
+      write<1, V>(lines, length_, [&](std::int64_t k) {
+        return Complex<V>{inverse(2 * k).re, inverse(std::min(2 * k + 1, length_ - 1)).re};
+      });
+    } else if (halved_) {
+      write<2, V>(lines, 2 * (half + 1), [&](std::int64_t k) {
+        return scaled(untangled(at(k < half ? k : 0), at(k > 0 ? half - k : 0), k), T(0.5));
+      });
     } else {
-      for_each_float<2, T>(lines.starts, length_, &x->re, write);
+      write<2, V>(lines, 2 * (kind_ == Kind::rfft ? half + 1 : length_), at);
+    }
+  }
+
+  /// Writes `count` floats to each line, of which `pair(k)` gives numbers 2k and 2k + 1.
+  template <int kParts, class V>
+  static void write(const LineBatch& lines, std::int64_t count, auto pair) {
+    constexpr std::int64_t kTogether = 32;
+    const Bundle<T, V, kParts> bundle(lines.starts, &Line::to, lines.to_step);
+    for (std::int64_t first = 0; first < count; first += kTogether) {
+      const std::int64_t now = std::min(kTogether, count - first);
+      V floats[kTogether];
+      for (std::int64_t i = 0; i < now; i += 2) {
+        const Complex<V> z = pair((first + i) / 2);
+        floats[i] = z.re;
+        floats[i + 1] = z.im;
+      }
+      bundle.write(first, now, floats);
     }
   }
 

@@ -245,22 +245,31 @@ Bytes BoxBroadcast::run(collectives::Team& team, const Array& source) {
 }
 
 void redistribute(collectives::Team& team, const Array& from, Array& to) {
-  std::set<TileId> concerned;
-  for (const Tile& tile : to.tiles()) concerned.insert(tile.number);
-  for (const Tile& tile : from.tiles())
-    to.layout().for_each_overlap(tile.box,
-                                 [&](TileId other, const Box&) { concerned.insert(other); });
+  Redistribution().run(team, from, to);
+}
 
-  std::vector<Transfer::Request> requests;
-  for (TileId tile : concerned)
-    requests.push_back({tile, to.layout().box(tile), tile - to.owned().begin});
+void Redistribution::run(collectives::Team& team, const Array& from, Array& to) {
+  if (!transfer_ || *from_ != from.layout() || *to_ != to.layout()) {
+    std::set<TileId> concerned;
+    for (const Tile& tile : to.tiles()) concerned.insert(tile.number);
+    for (const Tile& tile : from.tiles())
+      to.layout().for_each_overlap(tile.box,
+                                   [&](TileId other, const Box&) { concerned.insert(other); });
+    std::vector<Transfer::Request> requests;
+    for (TileId tile : concerned)
+      requests.push_back({tile, to.layout().box(tile), tile - to.owned().begin});
+    Census census;
+    transfer_.emplace(team, from.layout(), from.format(), requests, &census);
+    from_ = from.shared_layout();
+    to_ = to.shared_layout();
+  }
   std::vector<Patch> targets;
   for (const Tile& tile : to.tiles()) targets.push_back(tile.patch);
-
-  Census census;
-  Transfer transfer(team, from.layout(), from.format(), requests, &census);
-  transfer.start(from, targets);
-  transfer.finish(targets);
+  transfer_->start(from, targets);
+  transfer_->finish(targets);
+  constexpr double kMostKeptBytes = 1 << 20;  // A plan holds its last messages.
+  if (double(to.region().size()) * to.element_bytes() > kMostKeptBytes * team.size())
+    transfer_.reset();
   to.mark_written();
   replicate(team, to);
 }

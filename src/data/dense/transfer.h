@@ -126,6 +126,16 @@ class BoxBroadcast {
 /// Copies all values to an array of the same region and element, which has any other layout.
 void redistribute(collectives::Team& team, const Array& from, Array& to);
 
+/// The same, for arrays of one format. For small ones it keeps its plan while the layouts stay.
+class Redistribution {
+ public:
+  void run(collectives::Team& team, const Array& from, Array& to);
+
+ private:
+  SharedLayout from_, to_;
+  std::optional<Transfer> transfer_;
+};
+
 /// Copies tile 0 of a replicated array to every other worker. Does nothing to other arrays.
 void replicate(collectives::Team& team, Array& array);
 
