@@ -3,8 +3,7 @@
 
 #include <vector>
 
-#include "comm/collectives/routes.h"
-#include "comm/collectives/team.h"
+#include "comm/collectives/stage_mail.h"
 #include "comm/transport/message_reader.h"
 
 namespace tessel::collectives {
@@ -17,7 +16,7 @@ namespace tessel::collectives {
 template <class Item, class Format>
 std::vector<transport::Buffer> forward(Team& team, const RouteStage& stage, transport::Tag tag,
                                        const Format& format, std::vector<Item>& items) {
-  transport::Endpoint& endpoint = team.endpoint();
+  StageMail mail(team, stage, tag);
   const Run customers = stage.customers();
   std::vector<std::vector<Item>> dealt(customers.size());
   for (const Item& item : items)
@@ -30,20 +29,20 @@ std::vector<transport::Buffer> forward(Team& team, const RouteStage& stage, tran
     const Rank customer(customers.begin + place);
     std::size_t bytes = 0;
     for (const Item& item : dealt[place]) bytes += format.bytes_of(item);
-    transport::Buffer message = endpoint.allocate(customer, bytes);
-    std::byte* next = message.data();
+    std::byte* next = mail.begin(customer, bytes);
     for (const Item& item : dealt[place]) {
       format.write(item, next);
       next += format.bytes_of(item);
     }
-    endpoint.send(customer, tag, std::move(message));
+    mail.send();
   }
 
   std::vector<transport::Buffer> messages;
+  messages.reserve(stage.subgroups.size());
   for (int subgroup = 0; subgroup < std::ssize(stage.subgroups); ++subgroup) {
     const Run suppliers = stage.suppliers_in(subgroup);
     for (Rank supplier(suppliers.begin); supplier < suppliers.end; ++supplier)
-      transport::prefetch(messages.emplace_back(endpoint.receive(supplier, tag)).bytes());
+      transport::prefetch(messages.emplace_back(mail.receive(supplier)).bytes());
   }
   for (const transport::Buffer& message : messages) format.read(message.bytes(), items);
   return messages;

@@ -3,6 +3,8 @@
 
 #include "comm/collectives/packing.h"
 #include "comm/collectives/setup.h"
+#include "comm/collectives/stage_mail.h"
+#include "comm/transport/message_reader.h"
 
 namespace tessel::collectives {
 namespace {
@@ -58,14 +60,19 @@ Stack earlier_tiles(Team& team, const Ownership& ownership, const Field& field) 
     group.push_forest({tile, tile + 1}, field.states + (tile - own.begin) * field.stride);
 
   for (const RouteStage& stage : team.routes().stages()) {
-    for (const int member : stage.audience()) endpoint.send(Rank(member), tag, group.packed());
+    StageMail mail(team, stage, tag);
+    for (const int member : stage.audience()) {
+      std::ranges::copy(group.packed(), mail.begin(Rank(member), group.packed().size()));
+      mail.send();
+    }
     Stack wider = empty;
     for (int subgroup = 0; subgroup < std::ssize(stage.subgroups); ++subgroup) {
       const TileRun tiles = ownership.tiles_of(stage.subgroups[subgroup]);
       if (subgroup != stage.own) {
         const std::size_t bytes = cover(tiles, ownership.tiles()).size() * padded(field.bytes());
-        wider.push_forest(tiles,
-                          endpoint.receive(Rank(stage.informant_in(subgroup)), tag, bytes).data());
+        const transport::Buffer forest = mail.receive(Rank(stage.informant_in(subgroup)));
+        transport::expect_framed(forest.size() == bytes, "the states of a scan");
+        wider.push_forest(tiles, forest.data());
         continue;
       }
       const Stack inner = std::exchange(earlier, wider);

@@ -2,6 +2,7 @@
 
 #include "comm/collectives/all_reduce.h"
 #include "comm/collectives/routes.h"
+#include "comm/collectives/stage_mail.h"
 
 namespace tessel::collectives {
 
@@ -9,6 +10,7 @@ Team::Team(transport::Endpoint& endpoint, int tiles)
     : endpoint_(endpoint),
       ownership_(tiles, endpoint.size()),
       routes_(std::make_unique<Routes>(Routes::between_workers(endpoint.placement(), rank()))),
+      pigeonholes_(std::make_unique<Pigeonholes>()),
       by_tile_(std::make_unique<AllReduce>(endpoint, ownership_)),
       by_rank_(std::make_unique<AllReduce>(endpoint, Ownership(size(), size()))) {}
 

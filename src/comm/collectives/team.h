@@ -14,6 +14,7 @@
 namespace tessel::collectives {
 
 class AllReduce;
+class Pigeonholes;
 class Routes;
 
 /// All the workers of a job, as one of them sees them. Whatever takes a team is collective: every
@@ -57,6 +58,7 @@ class Team {
     endpoint_.check_lockstep([] { return std::string(); }, where);
     return *routes_;
   }
+  Pigeonholes& pigeonholes() { return *pigeonholes_; }
 
  private:
   void finish_round();
@@ -64,6 +66,7 @@ class Team {
   transport::Endpoint& endpoint_;
   Ownership ownership_;
   std::unique_ptr<Routes> routes_;
+  std::unique_ptr<Pigeonholes> pigeonholes_;
   std::unique_ptr<AllReduce> by_tile_, by_rank_;
   std::vector<Field> queued_, under_way_;
   Ticket started_ = 0, finished_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -28,6 +29,15 @@ auto block_of(const Piece& piece) {
 
 TileRun node_with(TileId tile, const collectives::Forest& nodes) {
   return *std::ranges::upper_bound(nodes, tile, {}, &TileRun::end);
+}
+
+/// Whether all are dense and as long, each from a node of its own.
+bool have_the_same_roots(std::span<const Piece> pieces) {
+  const auto differ = [](const Piece::Label& one, const Piece::Label& next) {
+    return one.first != next.first || one.count != next.count || one.source == next.source;
+  };
+  return pieces.front().is_dense() &&
+         std::ranges::adjacent_find(pieces, differ, &Piece::label) == pieces.end();
 }
 
 /// The offsets that any of the pieces has, in order.
@@ -189,9 +199,31 @@ Piece ReduceOnce::combine(std::span<const Piece> pieces) {
   });
 }
 
+Piece ReduceOnce::combine_alike(std::span<const Piece> pieces,
+                                const std::function<char*(std::size_t)>& take) {
+  const auto sources =
+      std::views::transform(pieces, [](const Piece& one) { return one.label.source; });
+  if (!std::ranges::equal(sources, sources_)) {
+    sources_.assign(sources.begin(), sources.end());
+    fold_ = collectives::TreeFold::of_some(sources_);
+  }
+  const Piece::Label& label = pieces.front().label;
+  const Combiner& combiner = combiners_[label.reduction];
+  const std::size_t bytes = label.count * combiner.element_bytes,
+                    stride = round_up(bytes, std::size_t{64});
+  char* const totals = take(stride);
+  registers_.reserve((fold_.registers() - 1) * stride);
+  fold_.run([&](int i) { return pieces[i].elements; },
+            [&](int r) { return r == 0 ? totals : registers_.data() + (r - 1) * stride; },
+            [&](char* to, const char* from) { std::copy_n(from, bytes, to); },
+            [&](char* left, const char* right) { combiner.append(left, right, label.count); });
+  return {label, nullptr, totals};
+}
+
 Piece ReduceOnce::combine(std::span<const Piece> pieces,
                           const std::function<char*(std::size_t)>& take) {
   if (pieces.size() == 1) return pieces.front();
+  if (have_the_same_roots(pieces)) return combine_alike(pieces, take);
   const std::vector<Index> reached = reached_by(pieces);
   Piece all{pieces.front().label};
   all.label.count = reached.size();

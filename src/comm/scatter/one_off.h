@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "comm/collectives/all_to_all.h"
+#include "comm/collectives/tree.h"
 #include "comm/scatter/moves.h"
 #include "comm/scatter/piece.h"
 
@@ -66,13 +67,16 @@ class ReduceOnce {
 
  private:
   Piece combine(std::span<const Piece> pieces, const std::function<char*(std::size_t)>& take);
+  Piece combine_alike(std::span<const Piece> pieces, const std::function<char*(std::size_t)>& take);
   void combine_nodes(collectives::Run ranks, std::vector<Piece>& pieces);
 
   collectives::Team& team_;
   std::vector<Combiner> combiners_;
   std::vector<Merger> mergers_;
   PieceFormat format_;
-  Buffer latest_;
+  Buffer latest_, registers_;
+  std::vector<TileId> sources_;  // The latest that `combine_alike` met,
+  collectives::TreeFold fold_;   // and their fold.
   std::vector<transport::Buffer> messages_;
   std::vector<collectives::Parcel> parcels_;
   Arena arena_;
