@@ -1,4 +1,4 @@
-"""A reduction by key remembers its keys, and means the same when they change after all."""
+"""A reduction by key profits from keys that repeat or lie close together, and means the same when they do not."""
 
 PROGRAM = """region Bonds = [0..9000]
 region Grains = [0..40000]
@@ -16,4 +16,32 @@ def test_keys_and_masks_that_change_now_and_then(tessel):
     program = tessel.write(PROGRAM)
     expected = tessel("run", program, "--interpret").stdout
     for layout in [("-n", 1), ("-n", 2, "--tiles", 3, "--threads", 2)]:
+        assert tessel("run", program, *layout).stdout == expected
+
+
+NEAR = """region Steps = [0..24000]
+region Map = [0..700, 0..900]
+reduction trail(x: int) noncommutative {
+  state { code, weight: int }
+  identity { weight = 1 }
+  accumulate { code = 3 * code + x; weight *= 3 }
+  combine(right) { code = code * right.weight + right.code; weight *= right.weight }
+  finalize { return code }
+}
+// Neighbours at first, and from `strays` on some anywhere, so that the pages run out.
+fn cell(s: int, strays: int) -> (int, int) =
+  if s >= strays and s % 3 == 0 then (random_int(1, s, 700), random_int(2, s, 900)) else (s div 900 + s % 2, (s + s % 5) % 900)
+iterate trip in 0..6 {
+  let strays = [24000, 24000, 2500, 2500, 0, 24000][trip]
+  var trails, visits: [Map] int dense
+  [Map] trails = trail[s in Steps where s % 11 != 0 per cell(s, strays)](s)
+  [Map] visits = count[s in Steps per cell(s, strays)](true)
+  print sum[(i, j) in Map where i < 60](trails * (i + j)), sum[(i, j) in Map](visits * (i + 3 * j))
+}"""
+
+
+def test_keys_that_lie_close_together_until_some_stray(tessel):
+    program = tessel.write(NEAR)
+    expected = tessel("run", program, "--interpret").stdout
+    for layout in [("-n", 1), ("-n", 2, "--tiles", 3), ("-n", 3, "--tiles", 4, "--threads", 2)]:
         assert tessel("run", program, *layout).stdout == expected

@@ -123,20 +123,20 @@ class DirectTable : public FullTable {
         shape.elements.size() >= std::max(kElementsPerKey * keys, bytes / kBytesPerElement);
     use(operation, *shape.bins, memory_.data(), is_crowded_);
     if (is_crowded_) operation.identity(memory_.data(), keys);
-    counts_.assign(is_crowded_ && operation.plan->only_counts ? bytes / sizeof(std::int64_t) : 0,
-                   0);
+    words_ = is_crowded_ && operation.plan->only_counts ? bytes / sizeof(std::int64_t) : 0;
+    counts_.reserve(words_ * sizeof(std::uint32_t));
+    std::fill_n(counts(), words_, 0);
   }
 
   bool lend(kernel::Taker& taker) override {
     taker.states = memory_.data();
-    taker.counts = counts_.data();
+    taker.counts = counts();
     return is_crowded_;
   }
 
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
-    auto* count = reinterpret_cast<std::uint64_t*>(memory_.data());
-    for (const std::uint32_t more : counts_) *count++ += more;
-    counts_.clear();
+    auto* const words = reinterpret_cast<std::uint64_t*>(memory_.data());
+    std::transform(words, words + std::exchange(words_, 0), counts(), words, std::plus());
     FullTable::cut(operation, arena, pieces);
   }
 
@@ -150,9 +150,12 @@ class DirectTable : public FullTable {
   }
 
  private:
+  std::uint32_t* counts() const { return reinterpret_cast<std::uint32_t*>(counts_.data()); }
+
   Buffer memory_;
   bool is_crowded_ = false;
-  std::vector<std::uint32_t> counts_;  // As in kernel::Taker.
+  Buffer counts_;  // As in kernel::Taker, for so many words.
+  std::size_t words_ = 0;
 };
 
 class StrandTable : public FullTable {

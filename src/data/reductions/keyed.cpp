@@ -23,13 +23,14 @@ StateTable::Kind kind_for(const Operation& operation, const StateTable::Shape& s
   const double kBytesPerElement = 32, kFreeBytes = threshold<double>(16 << 10, 16);
   const bool is_small = double(shape.bins->keys()) * operation.state_bytes() <=
                         kFreeBytes + kBytesPerElement * shape.elements.size();
-  return is_small && !operation.plan->at_owners ? StateTable::Kind::direct
-                                                : StateTable::Kind::sorted;
+  if (operation.plan->at_owners) return StateTable::Kind::sorted;
+  return is_small ? StateTable::Kind::direct : StateTable::Kind::paged;
 }
 
 std::unique_ptr<StateTable> make_table(StateTable::Kind kind) {
   if (kind == StateTable::Kind::box) return make_box_table();
   if (kind == StateTable::Kind::strand) return make_strand_table();
+  if (kind == StateTable::Kind::paged) return make_paged_table();
   return kind == StateTable::Kind::direct ? make_direct_table() : make_sorted_table();
 }
 

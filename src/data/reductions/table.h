@@ -17,7 +17,8 @@ class StateTable {
   enum class Kind {
     box,     // Keys are dimensions of the sweep: a state for each that the tile has.
     direct,  // Keys are computed, and few beside the tile's elements: a place for each.
-    sorted,  // They are far more than the elements: a state for each key that occurs.
+    paged,   // They are far more than the elements: a place for those near the ones that occur.
+    sorted,  // A state for each key that occurs, or a record of each element.
     strand,  // Keys are the parts of an array in the one state of a whole reduction.
   };
   struct Shape {
@@ -36,13 +37,14 @@ class StateTable {
   /// Gives the taker its states, if there is one for every key. Returns whether it did.
   virtual bool lend(kernel::Taker&) { return false; }
   virtual char* states() { return nullptr; }
-  /// Appends its states as pieces with no source or reduction yet, at most one for each bin. They
-  /// point into the table or the arena.
+  /// Appends its states as pieces with no source or reduction yet. If two are for one bin, no
+  /// key has elements in both. They point into the table or the arena.
   virtual void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) = 0;
 };
 
 std::unique_ptr<StateTable> make_box_table();
 std::unique_ptr<StateTable> make_direct_table();
+std::unique_ptr<StateTable> make_paged_table();
 std::unique_ptr<StateTable> make_sorted_table();
 std::unique_ptr<StateTable> make_strand_table();
 
