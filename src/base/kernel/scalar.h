@@ -208,6 +208,9 @@ inline To convert(From x) {
     // back into `trunc`, which keeps a -0.
     const To inside = To(fits ? x : From(0)) + To(x != x);
     return fits ? inside : x > 0 ? largest : x < 0 ? smallest : 0;
+  } else if constexpr (__is_same(To, double) && __is_same(From, bool)) {
+    // On the bits: a vector needs one instruction for that, and a scalar no branch.
+    return bit_cast<double>(-int64_t(x) & bit_cast<int64_t>(1.0));
   } else if constexpr (Float<To> && __is_same(From, int64_t) && !detail::kVectorsConvertInt64) {
     return detail::from_halves<To>(x);
   } else {
