@@ -33,7 +33,7 @@ std::map<plan::ReductionId, plan::ArrayId> earlier_lines(const plan::Plan& plan,
     const auto* sweep = std::get_if<plan::Sweep>(&plan.steps[step].action);
     if (sweep == nullptr) continue;
     if (!sweep->band || step.value + sweep->band->steps_left != last) break;
-    if (const auto* lines = std::get_if<plan::Lines>(sweep->stages[0].actions.data()))
+    for (const plan::Lines* lines : members_of(*sweep))
       targets.emplace(lines->reduction, lines->target);
   }
   return targets;
@@ -81,8 +81,9 @@ BandPlan::BandPlan(Worker& worker, plan::StepId first) : worker_(worker) {
     BandSweep& member = sweeps_.emplace_back(BandSweep{step, sweep, lines});
     for (const plan::Operand& operand : sweep->operands) member.uses.push_back({operand});
     placers_.push_back(lines ? std::make_unique<LineSweeper>(worker, *sweep, *lines) : nullptr);
-    if (lines != nullptr && !lines->scan)
-      member.uses.push_back({{.access = results_of(*lines, sweep->rank), .writes = true}, true});
+    for (const plan::Lines* one : members_of(*sweep))
+      if (!one->scan)
+        member.uses.push_back({{.access = results_of(*one, sweep->rank), .writes = true}, true});
     if (most_ + 1 == sweeps_.size() &&
         std::ranges::none_of(undelivered, [&](plan::ArrayId id) { return names(member, id); }))
       ++most_;
@@ -225,10 +226,11 @@ bool BandPlan::suits(const BandSweep& member, const Arrays& arrays, TileId tile)
     return arrays.shared.contains(member.uses[use].operand.access.array);
   };
   const Box share = member.share_of(tile);
+  std::int64_t state_bytes = 1;
+  for (const plan::Lines* lines : members_of(*member.sweep))
+    state_bytes += std::int64_t(worker_.plan.reductions[lines->reduction].state_bytes);
   if (member.lines && member.is_ordered() && !share.empty() &&
-      projection(share, member.lines->kept).size() >
-          kMostStateBytes /
-              std::int64_t(1 + worker_.plan.reductions[member.lines->reduction].state_bytes))
+      projection(share, member.lines->kept).size() > kMostStateBytes / state_bytes)
     return false;
   for (std::size_t i = 0; i < member.uses.size(); ++i) {
     const plan::Operand& operand = member.uses[i].operand;
@@ -236,7 +238,7 @@ bool BandPlan::suits(const BandSweep& member, const Arrays& arrays, TileId tile)
     // The rows of a table are chosen, and a snapshot is made, before the first band.
     if (std::ranges::any_of(operand.picked_by, is_shared)) return false;
     if (!is_shared(i)) continue;
-    const bool is_target = i == member.sweep->operands.size();
+    const bool is_target = i >= member.sweep->operands.size();
     if (!operand.picked_by.empty() || operand.is_snapshot || operand.packed || !reach.positions ||
         reach.layout->is_replicated() || (is_target && !member.place.is_with_results))
       return false;

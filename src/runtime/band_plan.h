@@ -11,7 +11,7 @@ namespace tessel::runtime {
 
 /// A sweep of the loop, and where it runs just now.
 struct BandSweep {
-  /// An operand, or after those, the target of its reduction along lines.
+  /// An operand, or after those, the target of a reduction along lines.
   struct Use {
     plan::Operand operand;
     bool may_be_shared = false;  // With another of the loop's sweeps. Only then is the rest known.

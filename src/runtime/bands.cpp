@@ -47,7 +47,7 @@ const Binding::Share* find_share(const Binding& binding, TileId tile) {
 BandLoop::Member::Member(Worker& worker, const BandSweep& planned, const BandPlan::Arrays& arrays)
     : planned(planned), sweep(*planned.sweep), workspaces(worker.workspaces.size()) {
   for (std::size_t i = 0; i < planned.uses.size(); ++i) {
-    const bool is_target = i == sweep.operands.size();
+    const bool is_target = i >= sweep.operands.size();
     if (is_target ? !planned.place.is_with_results
                   : !arrays.shared.contains(sweep.operands[i].access.array))
       continue;
@@ -247,14 +247,14 @@ void BandLoop::run_band(int thread, const Cutting& cutting, std::int64_t low) {
     if (part.empty()) continue;
     Workspace& workspace = member.workspaces[thread];
     workspace.views.assign(own->views, own->views + member.sweep.operands.size());
-    const dense::Patch* results = nullptr;
+    LineSweeper::ByMember<const dense::Patch*> results{};
     for (const auto& [use, place] : member.served) {
       const dense::Patch& elements =
           place ? patches[*place] : member.planned.uses[use].array->dense->tile(cutting.tile).patch;
       if (use < workspace.views.size())
         workspace.views[use] = view_of(elements, *member.planned.place.reaches[use].positions);
       else
-        results = &elements;
+        results[use - workspace.views.size()] = &elements;
     }
     Binding::Share share = *own;
     share.views = workspace.views.data();

@@ -5,6 +5,8 @@
 #include <limits>
 #include <utility>
 
+#include "base/errors.h"
+#include "base/rounding.h"
 #include "base/thresholds.h"
 
 namespace tessel::runtime {
@@ -107,6 +109,15 @@ plan::Access results_of(const plan::Lines& lines, int rank) {
   return access;
 }
 
+std::vector<const plan::Lines*> members_of(const plan::Sweep& sweep) {
+  std::vector<const plan::Lines*> members;
+  for (const plan::Action& action : sweep.stages[0].actions)
+    if (const auto* lines = std::get_if<plan::Lines>(&action);
+        lines != nullptr && (members.empty() || lines->fold == members[0]->fold))
+      members.push_back(lines);
+  return members;
+}
+
 double slowest(const dense::Partition& partition,
                const std::function<double(TileId, const Box&)>& cost) {
   double greatest = 0;
@@ -127,7 +138,11 @@ LineSweeper::LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::L
       elsewhere_(worker, other_sweep_),
       fold_(worker.kernels.block_kernel(lines.fold)) {
   if (lines.scan) scan_ = worker.kernels.block_kernel(*lines.scan);
-  for (const plan::Action& action : std::span(sweep.stages[0].actions).subspan(1)) {
+  for (const plan::Lines* member : members_of(sweep)) {
+    members_.push_back({*member, worker.operation(member->reduction)});
+    state_bytes_ += std::int64_t(members_.back().operation.state_bytes());
+  }
+  for (const plan::Action& action : std::span(sweep.stages[0].actions).subspan(members_.size())) {
     const auto& inner = std::get<plan::Lines>(action);
     inners_.push_back(
         {inner, worker.operation(inner.reduction), worker.kernels.block_kernel(inner.fold)});
@@ -140,17 +155,25 @@ void LineSweeper::run() {
     with_elements_.run_instead([this](const Binding& binding) { scan(binding); });
   } else if (prefers_results()) {
     elsewhere_.run_instead([this](const Binding& binding) {
-      dense::Array& target = worker_.instances.for_writing(lines_.target);
+      ByMember<dense::Array*> targets{};
+      for (std::size_t m = 0; m < members_.size(); ++m) {
+        targets[m] = &worker_.instances.for_writing(members_[m].lines.target);
+        TESSEL_CHECK(targets[m]->shared_layout() == targets[0]->shared_layout(),
+                     "the results of one loop lie differently");
+      }
       run_pass(binding, [&](const Binding::Share& share) {
-        return Pass{fold_, lines_.kept, nullptr, &target.tile(share.tile).patch};
+        Pass pass{fold_, lines_.kept};
+        for (std::size_t m = 0; m < members_.size(); ++m)
+          pass.results[m] = &targets[m]->tile(share.tile).patch;
+        return pass;
       });
-      target.mark_written();
+      for (std::size_t m = 0; m < members_.size(); ++m) targets[m]->mark_written();
     });
   } else {
     with_elements_.run_instead([this](const Binding& binding) {
       begin_states(binding);
       run_pass(binding, [&](const Binding::Share& share) {
-        return Pass{fold_, lines_.kept, worker_.keyed(lines_.reduction).states(share.tile)};
+        return Pass{fold_, lines_.kept, states_of(share.tile)};
       });
     });
   }
@@ -175,18 +198,17 @@ std::int64_t LineSweeper::least_band(int dimension) const {
 
 void LineSweeper::run_band(Workspace& workspace, const Binding& binding,
                            const Binding::Share& share, const Box& band,
-                           const dense::Patch* results, bool is_cached) {
-  Pass pass{scan_ ? scan_ : fold_, lines_.kept, nullptr, results, is_cached};
+                           const ByMember<const dense::Patch*>& results, bool is_cached) {
+  Pass pass{scan_ ? scan_ : fold_, lines_.kept, {}, results, is_cached};
   const Box all = projection(share.blocks.box(), lines_.reduced),
             part = projection(band, lines_.reduced);
-  if (!scan_ && results == nullptr) {
-    pass.states = worker_.keyed(lines_.reduction).states(share.tile);
+  if (!scan_ && results[0] == nullptr) {
+    pass.states = states_of(share.tile);
   } else if (part != all) {
     const std::int64_t count = projection(band, lines_.kept).size();
-    lasting_states_.reserve(1 + count * operation_.state_bytes());
-    pass.states = lasting_states_.data();
-    if (part.low == all.low) operation_.reducer->identity(&workspace.context, pass.states, count);
-    if (part.high != all.high) pass.results = nullptr;
+    pass.states = lay_out_states(lasting_states_, count);
+    if (part.low == all.low) reset(workspace, pass.states, count);
+    if (part.high != all.high) pass.results = {};
   }
   const Cutting batches(band, shape_of_batch(band, pass));
   for (std::int64_t number = 0; number < batches.count(); ++number)
@@ -239,8 +261,8 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
       return std::numeric_limits<double>::infinity();
     const double tiles_per_line =
         double(projection(all, lines_.reduced).size()) / projection(share, lines_.reduced).size();
-    const double state_bytes =
-        double(projection(share, lines_.kept).size()) * operation_.state_bytes();
+    const double state_bytes = double(projection(share, lines_.kept).size()) *
+                               std::max<double>(lines_.joint_bytes, state_bytes_);
     return share.size() + kMoved * (std::bit_width(std::uint64_t(tiles_per_line)) * state_bytes +
                                     table_bytes(share));
   });
@@ -261,11 +283,35 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
 
 void LineSweeper::begin_states(const Binding& binding) {
   const bool replicated = binding.layout().is_replicated();
-  const SharedInstance& target = worker_.instances.name(lines_.target);
-  worker_.groupings[lines_.reduction] = {target, replicated};
-  worker_.keyed(lines_.reduction)
-      .begin(worker_.instances.dense(*target).shared_layout(),
-             {binding.boxes(), replicated, lines_.kept});
+  const reductions::KeyedReduction::Source source{binding.boxes(), replicated, lines_.kept};
+  for (const Member& member : members_) {
+    const SharedInstance& target = worker_.instances.name(member.lines.target);
+    worker_.groupings[member.lines.reduction] = {target, replicated};
+    worker_.keyed(member.lines.reduction)
+        .begin(worker_.instances.dense(*target).shared_layout(), source);
+  }
+}
+
+LineSweeper::ByMember<char*> LineSweeper::states_of(TileId tile) const {
+  ByMember<char*> states{};
+  for (std::size_t m = 0; m < members_.size(); ++m)
+    states[m] = worker_.keyed(members_[m].lines.reduction).states(tile);
+  return states;
+}
+
+LineSweeper::ByMember<char*> LineSweeper::lay_out_states(Buffer& memory, std::int64_t count) const {
+  constexpr std::size_t kLine = 64;
+  memory.reserve(count * state_bytes_ + members_.size() * kLine);
+  ByMember<char*> states{memory.data()};
+  for (std::size_t m = 1; m < members_.size(); ++m)
+    states[m] = states[m - 1] + round_up(count * members_[m - 1].operation.state_bytes(), kLine);
+  return states;
+}
+
+void LineSweeper::reset(Workspace& workspace, const ByMember<char*>& states,
+                        std::int64_t count) const {
+  for (std::size_t m = 0; m < members_.size(); ++m)
+    members_[m].operation.reducer->identity(&workspace.context, states[m], count);
 }
 
 /// Threads share out batches of whole lines, so they change no bit.
@@ -304,7 +350,7 @@ void LineSweeper::run_pass(const Binding& binding, const PassFor& pass_for) {
 /// A batch's states fit the L1 cache if one call finishes them, and otherwise the L2 cache.
 Point LineSweeper::shape_of_batch(const Box& share, const Pass& pass) const {
   constexpr std::int64_t kNear = 32 << 10, kFar = 256 << 10, kMost = 8 << 20, kCacheLine = 8;
-  const std::int64_t bytes = std::max<std::int64_t>(1, operation_.state_bytes());
+  const std::int64_t bytes = std::max<std::int64_t>(1, state_bytes_);
   Point shape = extents_of(share);
   const bool is_one_call = shape_of_call(share, {.keys = lines_.kept}) == shape;
   std::int64_t room = (is_one_call ? kNear : kFar) / bytes;
@@ -317,7 +363,7 @@ Point LineSweeper::shape_of_batch(const Box& share, const Pass& pass) const {
 /// read nearly in order, a call has only so many rows; but enough to repay fetching the states.
 Point LineSweeper::shape_of_call(const Box& lines, const Pass& pass) const {
   constexpr std::int64_t kRowsOfScan = 1, kShortLine = 128, kLeastElements = 2048;
-  const auto rows = std::clamp<std::int64_t>(operation_.state_bytes() / 8, 16, 32);
+  const auto rows = std::clamp<std::int64_t>(state_bytes_ / 8, 16, 32);
   Point shape = extents_of(lines);
   for (const int d : lines_.reduced)
     if (has(pass.keys, d)) shape[d] = 1;
@@ -385,17 +431,18 @@ void LineSweeper::run_inners(Workspace& workspace, const Binding& binding, const
 
 void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
                             const Binding::Share& share, const Pass& pass, const Box& lines) const {
-  const reductions::Operation operation{operation_.plan, operation_.reducer, &workspace.context};
-  const Box keys = projection(pass.states ? share.blocks.box() : lines, pass.keys);
-  if (!pass.states) {
-    workspace.memory.reserve(keys.size() * operation.state_bytes());
-    operation.identity(workspace.memory.data(), keys.size());
-  }
-  const dense::Patch states = dense::Patch::packed(
-      pass.states ? pass.states : workspace.memory.data(), keys, operation.state_bytes());
-  const kernel::View view = view_of(states, pass.keys);
+  const bool are_given = pass.states[0] != nullptr;
+  const Box keys = projection(are_given ? share.blocks.box() : lines, pass.keys);
+  const ByMember<char*> memory =
+      are_given ? pass.states : lay_out_states(workspace.memory, keys.size());
+  if (!are_given) reset(workspace, memory, keys.size());
+  const auto states_of = [&](std::size_t m) {
+    return dense::Patch::packed(memory[m], keys, members_[m].operation.state_bytes());
+  };
+  ByMember<kernel::View> views;
+  for (std::size_t m = 0; m < members_.size(); ++m) views[m] = view_of(states_of(m), pass.keys);
 
-  kernel::Block block{.operands = share.views, .states = &view, .is_cached = pass.is_cached};
+  kernel::Block block{.operands = share.views, .states = views.data(), .is_cached = pass.is_cached};
   const Cutting calls(lines, limited(shape_of_call(lines, pass), binding.expands()));
   bool has_failed = false;
   for (std::int64_t number = 0; number < calls.count(); ++number) {
@@ -409,15 +456,19 @@ void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
     has_failed |= inner_failed || workspace.trap.check != 0;
     if (workspace.trap.check != 0) catch_trap(workspace, binding, lines_, block);
   }
-  if (!pass.results) return;
+  if (pass.results[0] == nullptr) return;
   // An earlier band may have left stand-ins in these states.
-  has_failed |= pass.states && workspace.first_trap;
+  has_failed |= are_given && workspace.first_trap;
   const Box own = projection(lines, pass.keys);
-  const dense::Patch& results = *pass.results;
   workspace.run(has_failed, [&] {
-    dense::for_each_row(own, [&](const Point& start) {
-      operation.finalize(states.at(start), results.at(start), own.extent(own.rank - 1));
-    });
+    for (std::size_t m = 0; m < members_.size(); ++m) {
+      const dense::Patch states = states_of(m);
+      dense::for_each_row(own, [&](const Point& start) {
+        members_[m].operation.reducer->finalize(&workspace.context, states.at(start),
+                                                pass.results[m]->at(start),
+                                                own.extent(own.rank - 1));
+      });
+    }
   });
   if (workspace.trap.check != 0) catch_trap(workspace, binding, lines_, block);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -17,6 +18,8 @@ double slowest(const dense::Partition& partition,
 bool cuts_any(const dense::Layout& layout, const std::vector<int>& dimensions);
 /// The element of a reduction's target that each index of its sweep goes to.
 plan::Access results_of(const plan::Lines& lines, int rank);
+/// The sweep's reductions that share its loop.
+std::vector<const plan::Lines*> members_of(const plan::Sweep& sweep);
 
 /// Runs a sweep that reduces or scans along dimensions (plan::Lines). It provides the memory for
 /// the lines' states, which the kernel updates in place.
@@ -34,6 +37,9 @@ plan::Access results_of(const plan::Lines& lines, int rank);
 /// Each choice changes the grouping, so it rests on regions, layouts and types alone.
 class LineSweeper {
  public:
+  template <class Value>
+  using ByMember = std::array<Value, plan::Lines::kMostMembers>;
+
   LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::Lines& lines);
 
   void run();
@@ -46,7 +52,8 @@ class LineSweeper {
   std::int64_t least_band(int dimension) const;
   /// `results` is where a reduction that runs with its results puts them.
   void run_band(Workspace& workspace, const Binding& binding, const Binding::Share& share,
-                const dense::Box& band, const dense::Patch* results, bool is_cached);
+                const dense::Box& band, const ByMember<const dense::Patch*>& results,
+                bool is_cached);
 
  private:
   /// One pass over the tiles' shares.
@@ -54,13 +61,17 @@ class LineSweeper {
     kernel::BlockKernel kernel = nullptr;
     /// The dimensions along which the state changes, in the order in which the states lie.
     std::vector<int> keys;
-    /// The states of a tile's share. If this is null, each line starts from the identity.
-    char* states = nullptr;
-    const dense::Patch* results = nullptr;  // Where to finalize the lines, if anywhere.
-    bool is_cached = false;                 // Another sweep has just touched the elements.
+    /// The states of a tile's share. If these are null, each line starts from the identity.
+    ByMember<char*> states{};
+    ByMember<const dense::Patch*> results{};  // Where to finalize the lines, if anywhere.
+    bool is_cached = false;                   // Another sweep has just touched the elements.
   };
   using PassFor = std::function<std::optional<Pass>(const Binding::Share&)>;
 
+  struct Member {
+    const plan::Lines& lines;
+    reductions::Operation operation;
+  };
   struct Inner {
     const plan::Lines& lines;
     reductions::Operation operation;
@@ -80,6 +91,10 @@ class LineSweeper {
   bool is_cheaper_with_results(const Situation& situation) const;
   /// Gives each tile its states, for a reduction that runs with the elements.
   void begin_states(const Binding& binding);
+  ByMember<char*> states_of(TileId tile) const;
+  /// Makes room for so many states of each member.
+  ByMember<char*> lay_out_states(Buffer& memory, std::int64_t count) const;
+  void reset(Workspace& workspace, const ByMember<char*>& states, std::int64_t count) const;
   void scan(const Binding& binding);
   bool are_lines_fewer_bytes(const Binding& binding) const;
   void fold_carries(const Binding& binding, const Binding::Share& share, reductions::Runs& runs);
@@ -103,6 +118,8 @@ class LineSweeper {
   const plan::Sweep other_sweep_;
   Sweeper with_elements_, elsewhere_;
   kernel::BlockKernel fold_, scan_ = nullptr;
+  std::vector<Member> members_;   // The first has `lines_` and `operation_`.
+  std::int64_t state_bytes_ = 0;  // Of them all.
   std::vector<Inner> inners_;
   std::vector<int> inner_dimensions_;                // No tile or block may cut these.
   std::vector<std::pair<Situation, bool>> choices_;  // The latest few.

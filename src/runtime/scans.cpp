@@ -68,15 +68,15 @@ void LineSweeper::scan(const Binding& binding) {
       const bool ends_its_lines =
           keys == lines_.kept &&
           (offsets[0] + box.size() / std::ssize(offsets)) % lines.length == 0;
-      return ends_its_lines ? std::nullopt : std::optional(Pass{fold_, keys, states.data()});
+      return ends_its_lines ? std::nullopt : std::optional(Pass{fold_, keys, {states.data()}});
     });
     worker_.team.count_round();
     find_carries(worker_.team, operation_, lines,
                  binding.layout().is_ordered() && std::ranges::is_sorted(order), runs);
   }
   run_pass(binding, [&](const Binding::Share& share) {
-    return Pass{scan_, dimensions_of_runs(lines_, share.blocks.box(), all),
-                runs_of(share).states.data()};
+    return Pass{
+        scan_, dimensions_of_runs(lines_, share.blocks.box(), all), {runs_of(share).states.data()}};
   });
 }
 
@@ -114,7 +114,7 @@ void LineSweeper::fold_carries(const Binding& binding, const Binding::Share& sha
       for (int k = 0; k < all.rank; ++k) row.high[order[k]] = (row.low[order[k]] = first[k]) + 1;
       const int d = order.back();
       row.high[d] = std::min(all.high[d], row.low[d] + end - next);
-      run_lines(worker_.workspaces.front(), binding, share, {fold_, {}, state}, row);
+      run_lines(worker_.workspaces.front(), binding, share, {fold_, {}, {state}}, row);
       next += row.size();
     }
   }

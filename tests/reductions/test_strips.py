@@ -1,5 +1,7 @@
 """Long rows, crowded keys and the shortcuts of vector loops, against NumPy."""
 
+import re
+
 import numpy as np
 import pytest
 
@@ -85,7 +87,7 @@ output total, most, band, spread, number, classes, whole"""
         assert found["number"].tolist() == (x @ 3 ** np.arange(length)[::-1]).tolist()
         assert found["classes"].tolist() == [(j * x)[k::6].sum() for k in range(5)]
         np.testing.assert_allclose([*found["spread"], found["whole"].item()], [*x.var(1), x.var()], rtol=1e-12)
-    assert "sum and max along dimensions" in tessel("explain", "program.tsl").stdout
+    assert re.search(r"\d +sum along dimensions\n.*\d +max along dimensions", tessel("explain", "program.tsl", "--input", ".").stdout)
 
 
 @pytest.mark.parametrize("real, dtype", [("f64", np.float64), ("f32", np.float32)])

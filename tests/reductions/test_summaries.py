@@ -1,5 +1,7 @@
 """Histograms, top-k and moments along rows, along columns and by key, alone and in one pass, against NumPy."""
 
+import re
+
 import numpy as np
 import pytest
 
@@ -91,7 +93,7 @@ def test_reductions_that_share_a_pass_keep_their_bits(tessel, shape, environment
             assert together[name].tobytes() == apart[name].tobytes()
             np.testing.assert_allclose(together[name], values, atol=1e-12)
     told = tessel("explain", "program.tsl").stdout
-    assert "mean and max along" in told and told.count("one pass, a band of Rows") == 1 and told.count(" over [Rows, Columns]") == 4 and "one pass over [Rows" not in told
+    assert re.search(r"mean along dimensions\n.*max along", told) and told.count("one pass, a band of Rows") == 1 and told.count(" over [Rows, Columns]") == 4 and "one pass over [Rows" not in told
 
 
 def test_an_error_in_a_shared_pass_is_reported(tessel):

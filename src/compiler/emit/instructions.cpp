@@ -130,7 +130,7 @@ class Speller {
     std::vector<std::string> inputs;
     for (const Expr& input : accumulate.inputs) inputs.push_back(value(input));
     if (use.form != Reduction::Form::whole) {
-      text_.inputs = std::move(inputs);
+      text_.inputs.push_back(std::move(inputs));
       return "";
     }
     if (!runs_in_lanes(writer_.program, accumulate.reduction)) {
@@ -252,7 +252,8 @@ NestText spell(Writer& writer, const Region& region, const Operands& operands,
   spell_recall(writer, region, nest, speller, text);
   for (const loops::Limit& limit : nest.limits) text.limits += speller.spell(limit);
   if (const auto& interior = nest.interior) {
-    text.sifters.clear();  // Both bodies have the same.
+    text.sifters.clear();  // Both bodies have the same of these.
+    text.inputs.clear();
     text.interior = speller.spell(interior->per_index);
     for (const loops::Limit& limit : interior->limits) text.interior_limits += speller.spell(limit);
     text.interior_spares_gathers = interior->spares_gathers;

@@ -19,8 +19,9 @@ struct NestText {
   /// For lanes that share their counts: what follows their declaration, and each whole vector. The
   /// instructions then ask the constant `is_whole`.
   std::map<std::uint32_t, std::pair<std::string, std::string>> counts;
-  std::vector<Sifter> sifters;             // Their states are among the lanes.
-  std::vector<std::string> inputs;         // Of an ir::Lines, whose loops take them into a state.
+  std::vector<Sifter> sifters;  // Their states are among the lanes.
+  /// Of each ir::Lines, whose loops take them into its states.
+  std::vector<std::vector<std::string>> inputs;
   std::optional<loops::CallInLanes> call;  // `per_index` computes only its operands.
   std::string interior, interior_limits;   // As in loops::Interior, if there is one.
   /// Where this is in scope, the remembered values of `piece_size` positions from `piece` on

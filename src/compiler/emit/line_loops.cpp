@@ -15,12 +15,16 @@
 // Short lines along rows would not repay starting and combining lanes. They go side by side
 // instead, a line to each lane, and so do a scan's, whose steps must wait for one another. Their
 // inputs are computed along the rows, and reach the lanes in square tiles that are transposed.
+//
+// Several reductions may be members of one loop. The inputs of all are computed together, and then
+// each takes its own into its own states, exactly as it would by itself.
 
 #include "compiler/emit/line_loops.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 #include <ranges>
 
@@ -39,16 +43,24 @@ using namespace fmt::literals;
 constexpr const char* kEachWanted =
     "for (; wanted != 0; wanted &= wanted - 1) {\nconst int64_t l = __builtin_ctzll(wanted);\n";
 
+/// One of the reductions that share a loop.
+struct Member {
+  ReductionId id;
+  const tree::Reduction& steps;
+  std::string suffix;               // Of the C++ names of what it has for itself.
+  std::vector<std::size_t> inputs;  // Places among those of the loop.
+};
+
 class LineWriter {
  public:
   /// `target` is the operand that a scan stores to.
-  LineWriter(Writer& writer, const Region& region, const Operands& operands, const Lines& lines,
-             NestText inputs, std::optional<std::uint32_t> target)
+  LineWriter(Writer& writer, const Region& region, const Operands& operands,
+             std::span<const Task> tasks, NestText inputs, std::optional<std::uint32_t> target)
       : writer_(writer),
         region_(region),
         operands_(operands),
-        lines_(lines),
-        use_(writer.program.reductions[lines.reduction]),
+        lines_(std::get<Lines>(tasks[0].work)),
+        use_(writer.program.reductions[lines_.reduction]),
         steps_(writer.program.source.reductions[use_.declaration]),
         text_(std::move(inputs)),
         target_(target),
@@ -56,19 +68,21 @@ class LineWriter {
         is_flat_(has_flat_state(writer.program.source, steps_)) {
     text_.variables.insert(region.variable);
     if (target) text_.operands.insert(*target);
+    for (const Task& task : tasks) add_member(std::get<Lines>(task.work));
   }
 
   plan::KernelId write() {
     const bool is_across = std::ranges::count(lines_.kept, last_);
-    Effects effects = writer_.effects.of(use_.declaration);
-    for (const Expr& input : lines_.inputs) effects.merge(writer_.effects.of(input));
+    std::string types;
+    for (const Member& member : members_)
+      types += fmt::format("using State{} = {};\n", member.suffix,
+                           writer_.type(writer_.type_of(member.steps.state)));
     const std::string body = fmt::format(
-        "using InputChecker = tk::{};\nusing State = {};\nconst tk::View states = "
+        "using InputChecker = tk::{};\n{}const tk::View states = "
         "*block->states;\nint64_t failures = 0;\n"
         "const bool is_cached = block->is_cached;\nInputChecker k{{context}};\n{}{}{}"
         "if (failures | k.failures) context->trap->check = tk::kSomeInputFailed;\n",
-        effects.may_do_harm() ? "SpeculativeAloud" : "Speculative",
-        writer_.type(writer_.type_of(steps_.state)),
+        may_do_harm_ ? "SpeculativeAloud" : "Speculative", types,
         writer_.load(text_.variables) + bounds_and_views(operands_, region_, text_.operands),
         text_.per_call, is_across ? loops(lines_.kept, find_states() + across()) : along_rows());
     return writer_.add_kernel(
@@ -77,6 +91,54 @@ class LineWriter {
   }
 
  private:
+  /// An input that an earlier member has too is buffered and transposed only once.
+  void add_member(const Lines& lines) {
+    const tree::ReductionId declaration = writer_.program.reductions[lines.reduction].declaration;
+    const std::size_t number = members_.size();
+    Member member{lines.reduction, writer_.program.source.reductions[declaration],
+                  number == 0 ? "" : fmt::format("_{}", number)};
+    const std::ptrdiff_t earlier = std::ssize(inputs_);
+    may_do_harm_ |= writer_.effects.of(declaration).may_do_harm();
+    for (std::size_t i = 0; i < lines.inputs.size(); ++i) {
+      may_do_harm_ |= writer_.effects.of(lines.inputs[i]).may_do_harm();
+      const std::string& name = text_.inputs[number][i];
+      const auto place =
+          std::find(inputs_.begin(), inputs_.begin() + earlier, name) - inputs_.begin();
+      member.inputs.push_back(place < earlier ? place : inputs_.size());
+      if (place < earlier) continue;
+      inputs_.push_back(name);
+      input_types_.push_back(writer_.type_of(member.steps.inputs[i]));
+    }
+    members_.push_back(std::move(member));
+  }
+
+  /// Declares a variable for each member. `{0}` in the pattern stands for its suffix.
+  std::string for_all(const std::string& pattern) const {
+    std::string code;
+    for (const Member& member : members_) code += fmt::format(fmt::runtime(pattern), member.suffix);
+    return code;
+  }
+  /// Some code for each member, in which `State` and the `names` are its own.
+  std::string each_member(std::initializer_list<const char*> names,
+                          const std::function<std::string(const Member&)>& code_for) const {
+    std::string code;
+    for (const Member& member : members_) {
+      code += "{\n";
+      if (!member.suffix.empty()) {
+        code += fmt::format("using State = State{};\n", member.suffix);
+        for (const char* name : names)
+          code += fmt::format("auto& {0} = {0}{1};\n", name, member.suffix);
+      }
+      code += code_for(member) + "}\n";
+    }
+    return code;
+  }
+  Lanes lanes_of(const Member& member, int width) const { return {writer_, member.id, width}; }
+  std::string declare_lanes(const Member& member, int width) const {
+    return fmt::format("{} lanes{};\n", writer_.type(lanes_of(member, width).type()),
+                       member.suffix);
+  }
+
   /// Wraps `body` in a loop for each of the `dimensions`, other than the sweep's last.
   std::string loops(const std::vector<int>& dimensions, std::string body) const {
     for (auto d = dimensions.rbegin(); d != dimensions.rend(); ++d)
@@ -133,13 +195,19 @@ class LineWriter {
     for (int d = 0; d <= last_; ++d)
       offset += fmt::format(" + {1}{0} * states.step[{0}]", d,
                             d != last_ && std::ranges::count(lines_.kept, d) ? "p" : "low");
-    return fmt::format("State* const first = (State*)states.origin + ({});\n", offset);
+    std::string code;
+    for (std::size_t m = 0; const Member& member : members_)
+      code +=
+          fmt::format("State{0}* const first{0} = (State{0}*)block->states[{1}].origin + ({2});\n",
+                      member.suffix, m++, offset);
+    return code;
   }
 
-  std::string step(const char* name, std::string arguments,
+  /// `inputs` are those of the whole loop.
+  std::string step(const Member& member, const char* name, std::string arguments,
                    const std::vector<std::string>& inputs) const {
-    for (const std::string& input : inputs) arguments += ", " + input;
-    return call_step(writer_, lines_.reduction, name, arguments);
+    for (const std::size_t i : member.inputs) arguments += ", " + inputs[i];
+    return call_step(writer_, member.id, name, arguments);
   }
 
   /// Arrays that hold the inputs of some lanes.
@@ -149,21 +217,21 @@ class LineWriter {
   };
   Buffers buffers(std::size_t lanes) const {
     Buffers all;
-    for (std::size_t i = 0; i < steps_.inputs.size(); ++i) {
-      const Type& type = writer_.type_of(steps_.inputs[i]);
+    for (std::size_t i = 0; i < inputs_.size(); ++i) {
+      const Type& type = input_types_[i];
       all.declarations +=
           fmt::format("alignas(64) {} in{}[{}];\n", writer_.type(column_type(type)), i, lanes);
       const std::string place = fmt::format("in{}[l]", i);
-      all.stores += writer_.copy(place, text_.inputs[i], type);
+      all.stores += writer_.copy(place, inputs_[i], type);
       all.at_lane.push_back(type == Type::boolean() ? "tk::as_flag(" + place + ")" : place);
     }
     return all;
   }
 
   /// Takes the inputs into `state`. A scan also stores its result.
-  std::string take(const std::string& state) const { return take(state, text_.inputs); }
-  std::string take(const std::string& state, const std::vector<std::string>& inputs) const {
-    const std::string accumulate = step("accumulate", state, inputs) + ";\n";
+  std::string take(const Member& member, const std::string& state,
+                   const std::vector<std::string>& inputs) const {
+    const std::string accumulate = step(member, "accumulate", state, inputs) + ";\n";
     const std::string give =
         !target_
             ? ""
@@ -174,33 +242,51 @@ class LineWriter {
         writer_.plan.reductions[lines_.reduction].can_fail ? "tk::Checked k{context};\n" : "",
         use_.form == Reduction::Form::exclusive_scan ? give + accumulate : accumulate + give);
   }
-  std::string take_in_lane(const Lanes& lanes, const std::string& before = "") const {
-    return lanes.get("lanes") + before + take("state") + lanes.put("lanes");
+  std::string take_into_totals() const {
+    return each_member({"total"},
+                       [&](const Member& member) { return take(member, "total", inputs_); });
+  }
+  std::string take_in_lane(const Member& member, const Lanes& lanes,
+                           const std::string& before = "") const {
+    return lanes.get("lanes") + before + take(member, "state", inputs_) + lanes.put("lanes");
   }
 
-  /// Runs `work` with the states of some lines in lanes. `state` is that of lane `l`. The lanes
+  /// Runs `work` with the states of so many lines in lanes. `state` is that of lane `l`. The lanes
   /// before `first_kept` are thrown away.
-  std::string with_lanes(const Lanes& lanes, const std::string& each, const std::string& state,
+  std::string with_lanes(int width, const std::string& each, const std::string& state,
                          const std::string& work, const std::string& first_kept = "0") const {
-    return fmt::format(
-        "{{\n{0} lanes;\n{1}{{\nconst State& state = {2};\n{3}}}\n{4}{7}{{\n{5}{6}}}\n}}\n",
-        writer_.type(lanes.type()), each, state, lanes.put("lanes"), work, lanes.get("lanes"),
-        writer_.copy(state, "state", writer_.type_of(steps_.state)),
-        first_kept == "0" ? each
-                          : fmt::format("for (int64_t l = {}; l < tk::kLanes; ++l)\n", first_kept));
+    std::string code = "{\n";
+    for (const Member& member : members_) code += declare_lanes(member, width);
+    code += each_member({"lanes", "first"}, [&](const Member& member) {
+      return fmt::format("{}{{\nconst State& state = {};\n{}}}\n", each, state,
+                         lanes_of(member, width).put("lanes"));
+    });
+    code += work + each_member({"lanes", "first"}, [&](const Member& member) {
+              return fmt::format(
+                  "{}{{\n{}{}}}\n",
+                  first_kept == "0"
+                      ? each
+                      : fmt::format("for (int64_t l = {}; l < tk::kLanes; ++l)\n", first_kept),
+                  lanes_of(member, width).get("lanes"),
+                  writer_.copy(state, "state", writer_.type_of(member.steps.state)));
+            });
+    return code + "}\n";
   }
 
-  /// Declares the count that all the lanes have, gives it to one's `state`, and advances it.
-  struct SharedCount {
-    std::string first, own, next;
+  /// Declares the counts that all of a member's lanes have, and advances them.
+  struct SharedCounts {
+    std::string first, next;
+
+    /// Returns what gives the count to one lane's `state`.
+    std::string add(const Member& member, const Lanes& lanes, int lane = 0) {
+      const auto count = lanes.count();
+      if (!count) return "";
+      first += fmt::format("auto taken{0} = lanes{0}{1}.at[{2}];\n", member.suffix, count->in_lanes,
+                           lane);
+      next += fmt::format("taken{0} = tk::add(taken{0}, {1});\n", member.suffix, count->step);
+      return fmt::format("state{} = taken{};\n", count->in_state, member.suffix);
+    }
   };
-  static SharedCount shared_count(const Lanes& lanes, int lane = 0) {
-    const auto count = lanes.count();
-    if (!count) return {};
-    return {fmt::format("auto taken = lanes{}.at[{}];\n", count->in_lanes, lane),
-            fmt::format("state{} = taken;\n", count->in_state),
-            fmt::format("taken = tk::add(taken, {});\n", count->step)};
-  }
 
   std::string across() const {
     const bool are_adjacent =
@@ -212,10 +298,12 @@ class LineWriter {
       return skip_idle_lines(1) +
              each_row(fmt::format(
                  "{}#pragma GCC ivdep\nfor (int64_t l = start; l < length; ++l)\n{}",
-                 KernelSource::kLoopMark, at("l", take(fmt::format("first[l * {}]", step))))) +
+                 KernelSource::kLoopMark,
+                 at("l", take(members_[0], fmt::format("first[l * {}]", step), inputs_)))) +
              "}\n";
     // The states must fit the registers. The width changes no bit, since each line has one lane.
-    const std::size_t scalars = Lanes(writer_, lines_.reduction).type().fields.size();
+    std::size_t scalars = 0;
+    for (const Member& member : members_) scalars += Lanes(writer_, member.id).type().fields.size();
     const int wide = scalars <= 2 ? 32 : 16, narrow = scalars <= 1 ? 32 : scalars <= 3 ? 16 : 8;
     if (wide == narrow) return across_in_lanes(wide, step);
     return fmt::format("#ifdef __AVX512F__\n{}#else\n{}#endif\n", across_in_lanes(wide, step),
@@ -226,18 +314,21 @@ class LineWriter {
   std::string across_in_lanes(int width, const std::string& step) const {
     const auto strip = [&](int lane_count, const std::string& count,
                            const std::string& first_kept) {
-      const Lanes lanes(writer_, lines_.reduction, lane_count);
-      const SharedCount shared =
-          use_.is_scan() ? SharedCount()
-                         : shared_count(lanes, first_kept == "0" ? 0 : kernel::kLanes - 1);
+      SharedCounts shared;
+      const std::string taking = each_member({"lanes"}, [&](const Member& member) {
+        const Lanes lanes = lanes_of(member, lane_count);
+        return take_in_lane(
+            member, lanes,
+            use_.is_scan() ? ""
+                           : shared.add(member, lanes, first_kept == "0" ? 0 : kernel::kLanes - 1));
+      });
       const int vectors = std::max(1, lane_count / 4);
-      return with_lanes(
-          lanes, each_lane(count, vectors), fmt::format("first[(start + l) * {}]", step),
-          shared.first +
-              each_row((target_ ? prefetches(std::to_string(lane_count))
-                                : prefetch_next_rows(lane_count)) +
-                       along_strip(count, vectors, take_in_lane(lanes, shared.own)) + shared.next),
-          first_kept);
+      return with_lanes(lane_count, each_lane(count, vectors),
+                        fmt::format("first[(start + l) * {}]", step),
+                        shared.first + each_row((target_ ? prefetches(std::to_string(lane_count))
+                                                         : prefetch_next_rows(lane_count)) +
+                                                along_strip(count, vectors, taking) + shared.next),
+                        first_kept);
     };
     std::string code =
         skip_idle_lines(width) + fmt::format("for (; start + {0} <= length; start += {0})\n{1}",
@@ -263,7 +354,7 @@ class LineWriter {
     const std::size_t fitting = kBytesInCache / (1 + size_of(writer_.type_of(steps_.state)));
     const int width = tested ? kMostLanes : std::clamp<std::size_t>(fitting & -16, 16, kMostLanes);
     const Buffers inputs = buffers(width);
-    std::string before, test, taking = take(state, inputs.at_lane);
+    std::string before, test, taking = take(members_[0], state, inputs.at_lane);
     if (tested) {
       const std::string note =
           fmt::format("{{\nconst State& state = {};\n{}}}\n", state, tested->put("lanes"));
@@ -273,7 +364,7 @@ class LineWriter {
       test = fmt::format(
           "{{\ntk::Speculative k{{context}};\n{}const bool passes = {};\n"
           "wanted |= uint64_t(passes | (k.failures != 0)) << l;\n}}\n",
-          tested->get("lanes"), step("wanted", "state", text_.inputs));
+          tested->get("lanes"), step(members_[0], "wanted", "state", inputs_));
       taking = kEachWanted + taking + note + "}\n";
     } else {
       taking = each_kept() + taking + "}\n";
@@ -342,7 +433,6 @@ class LineWriter {
                        text_.recall, code);
   }
 
-  /// Bools are loaded a vector's worth at a time, as kernel::flag_at needs.
   std::string each_in_strip(const std::string& count, int most_vectors,
                             const std::string& rest) const {
     const auto is_flags = [&](std::uint32_t i) {
@@ -356,7 +446,13 @@ class LineWriter {
           "{{\n{0}if (inner.covers(start, {1})) {{\n{2}{3}}}\nelse {{\n{2}{4}}}\n}}\n",
           find_interior(region_, text_.interior_limits), count, each_index(count, most_vectors),
           at("start + l", text_.interior, rest), at("start + l", rest));
-    if (!has_flags) return each_index(count, most_vectors) + at("start + l", rest);
+    return has_flags ? each_by_vectors(count, most_vectors, rest)
+                     : each_index(count, most_vectors) + at("start + l", rest);
+  }
+
+  /// The same, with the `lane` of each index in its vector. kernel::flag_at needs that for bools.
+  std::string each_by_vectors(const std::string& count, int most_vectors,
+                              const std::string& rest) const {
     return fmt::format(
         "#pragma GCC unroll {2}\nfor (int64_t group = 0; group < ({0}) / tk::kLanes; ++group)\n"
         "{3}#pragma GCC ivdep\n#pragma GCC unroll 1\n"
@@ -396,24 +492,27 @@ class LineWriter {
         others,
         fmt::format(
             "if (const int64_t last = high{d} - {width}; {is_short} && last >= low{d}) {{\n"
-            "const int64_t twice = (low{d} - high{d}) & ({width} - 1);\nState old[{width}];\n"
-            "for (int64_t l = 0, p{d} = last; l < twice; ++l, ++p{d}) {{\n{find}old[l] = "
-            "*first;\n}}\n"
+            "const int64_t twice = (low{d} - high{d}) & ({width} - 1);\n{room}"
+            "for (int64_t l = 0, p{d} = last; l < twice; ++l, ++p{d}) {{\n{find}{keep}}}\n"
             "for (int64_t next = low{d}; next < high{d}; next += {width}) {{\n"
             "const int64_t line = tk::min(next, last), p{d} = line;\n{find}"
-            "for (int64_t l = 0; l < next - line; ++l) first[l * states.step[{d}]] = old[l];\n"
+            "for (int64_t l = 0; l < next - line; ++l) {{\n{restore}}}\n"
             "{several}}}\n}}\n"
             "else for (int64_t p{d} = low{d}; p{d} < high{d}; ++p{d}) {{\n{index}{one}}}\n",
             "d"_a = d, "width"_a = width,
             "is_short"_a = target_ && deals_tiles(d) ? "true" : is_short, "find"_a = find_states(),
+            "room"_a = for_all(fmt::format("State{{0}} old{{0}}[{}];\n", width)),
+            "keep"_a = for_all("old{0}[l] = *first{0};\n"),
+            "restore"_a =
+                for_all(fmt::format("first{{0}}[l * states.step[{}]] = old{{0}}[l];\n", d)),
             "several"_a = side_by_side(d, width),
             "index"_a = index_at(writer_, region_, d, fmt::format("p{}", d)), "one"_a = line));
   }
 
   std::string one_by_one() const {
-    return fmt::format("State{} total = *first;\n{}{}", is_flat_ ? "" : "&",
-                       each_row("for (int64_t l = 0; l < length; ++l)\n" + at("l", take("total"))),
-                       is_flat_ ? "*first = total;\n" : "");
+    return for_all(is_flat_ ? "State{0} total{0} = *first{0};\n" : "State& total = *first;\n") +
+           each_row("for (int64_t l = 0; l < length; ++l)\n" + at("l", take_into_totals())) +
+           (is_flat_ ? for_all("*first{0} = total{0};\n") : "");
   }
 
   /// The hardware sees no stream in lines that go side by side. So each trip asks for its share of
@@ -432,17 +531,18 @@ class LineWriter {
 
   /// Lanes are neighbours in dimension `d`. Each line gets the same bits as it does `one_by_one`.
   std::string side_by_side(int d, int width) const {
-    const Lanes lanes(writer_, lines_.reduction, width);
+    const std::string taking = each_member({"lanes"}, [&](const Member& member) {
+      return take_in_lane(member, lanes_of(member, width));
+    });
     const std::string each = each_lane(std::to_string(width));
     const std::string trips = fmt::format(
         "for (int64_t trip = {}; trip < length; ++trip) {{\n{}{{\nconst int64_t p{} = line + l;\n"
         "InputChecker k{{context}};\n{}{}failures |= k.failures;\n{}}}\n}}\n",
         deals_tiles(d) ? "length & -tk::kLanes" : "0",
         prefetch_later_lines(d, width) + each_index(std::to_string(width)), d,
-        index_at(writer_, region_, d, "line + l"), start_row(), at("trip", take_in_lane(lanes)));
-    return with_lanes(
-        lanes, each, fmt::format("first[l * states.step[{}]]", d),
-        loops(lines_.reduced, (deals_tiles(d) ? in_tiles(d, lanes, width) : "") + trips));
+        index_at(writer_, region_, d, "line + l"), start_row(), at("trip", taking));
+    return with_lanes(width, each, fmt::format("first[l * states.step[{}]]", d),
+                      loops(lines_.reduced, (deals_tiles(d) ? in_tiles(d, width) : "") + trips));
   }
 
   /// Whether lanes that are neighbours in dimension `d` would load or store with a stride, and
@@ -453,37 +553,39 @@ class LineWriter {
       return operands_.known_step(i) == 1 && operands_.moves_along(i, d);
     };
     return !writer_.plan.reductions[lines_.reduction].can_fail &&
-           std::ranges::all_of(
-               steps_.inputs,
-               [&](VariableId input) { return is_word(column_type(writer_.type_of(input))); }) &&
+           std::ranges::all_of(input_types_, is_word, column_type) &&
            (use_.is_scan() ? target_ && has_rows(*target_) && is_word(steps_.result)
                            : std::ranges::any_of(text_.operands, has_rows));
   }
 
   /// Takes the rows of `width` lines as far as they have whole vectors, a strip at a time.
-  std::string in_tiles(int d, const Lanes& lanes, int width) const {
+  std::string in_tiles(int d, int width) const {
     const Buffers inputs = buffers(kernel::kStrip);
     std::string strips, rows, tiles;
     std::vector<std::string> dealt;
-    for (std::size_t i = 0; i < steps_.inputs.size(); ++i) {
+    for (std::size_t i = 0; i < inputs_.size(); ++i) {
       strips += fmt::format("alignas(64) {} strips{}[{}][tk::kStrip];\n",
-                            writer_.type(column_type(writer_.type_of(steps_.inputs[i]))), i, width);
+                            writer_.type(column_type(input_types_[i])), i, width);
       rows += fmt::format("auto* const in{0} = strips{0}[row];\n", i);
       tiles += fmt::format("const tk::Dealt tile{0}(strips{0}[group] + j, tk::kStrip);\n", i);
       dealt.push_back(fmt::format("tile{}.at(t, lane)", i));
     }
-    std::string step = this->step("accumulate", "state", dealt) + ";\n", results, stores;
+    std::string before, after, results, stores;
     if (target_) {
       const std::string type = writer_.type(steps_.result);
-      const std::string give = fmt::format(
+      (use_.form == Reduction::Form::exclusive_scan ? before : after) = fmt::format(
           "results[t][lane] = {};\n", call_step(writer_, lines_.reduction, "finalize", "state"));
-      step = use_.form == Reduction::Form::exclusive_scan ? give + step : step + give;
       results = fmt::format("alignas(64) {} results[tk::kLanes][tk::kLanes];\n", type);
       stores = fmt::format(
           "{{\nconst int64_t p{0} = line + group;\n{1}tk::store_transposed(a{2} + start + j, "
           "view{2}.step[{0}], results);\n}}\n",
           d, row_of(writer_, operands_, region_, *target_), *target_);
     }
+    const std::string steps = each_member({"lanes"}, [&](const Member& member) {
+      const Lanes lanes = lanes_of(member, width);
+      return lanes.get("lanes") + before + step(member, "accumulate", "state", dealt) + ";\n" +
+             after + lanes.put("lanes");
+    });
     return fmt::format(
         "for (int64_t start = 0; start + tk::kLanes <= length; start += tk::kStrip) {{\n"
         "const int64_t count = tk::min<int64_t>(tk::kStrip, length - start) & "
@@ -497,13 +599,12 @@ class LineWriter {
         "#pragma GCC unroll 8\nfor (int t = 0; t < tk::kLanes; ++t)\n"
         "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int lane = 0; lane < tk::kLanes; ++lane) "
         "{{\n"
-        "const int l = group + lane;\n{get}{step}{put}}}\n{stores}}}\n}}\n",
+        "const int l = group + lane;\n{steps}}}\n{stores}}}\n}}\n",
         "strips"_a = strips, "width"_a = width, "d"_a = d,
         "index"_a = index_at(writer_, region_, d, "line + row"), "row"_a = start_row(),
         "rows"_a = rows, "prefetches"_a = prefetch_next_strip(d, width),
         "fill"_a = along_strip("count", 1, inputs.stores), "tiles"_a = tiles, "results"_a = results,
-        "get"_a = lanes.get("lanes"), "step"_a = step, "put"_a = lanes.put("lanes"),
-        "stores"_a = stores);
+        "steps"_a = steps, "stores"_a = stores);
   }
 
   /// The strip after next of the same row; or if that is past its end, of the next group's.
@@ -520,33 +621,61 @@ class LineWriter {
     return code;
   }
 
-  /// A row goes into all the lanes while it can, then into the first vector, and then one by one.
-  std::string along_in_lanes() const {
-    const int width = lanes_for_line(writer_.program.source, steps_);
-    const Lanes lanes(writer_, lines_.reduction, width);
-    const auto strips = [&](int from, int count) {
+  int width_of(const Member& member) const {
+    return lanes_for_line(writer_.program.source, member.steps);
+  }
+
+  /// Takes strips of `count` elements, from where the strips of `wider` have ended. A member with
+  /// more lanes than that uses only its first vector.
+  std::string strips_in_lanes(int wider, int count) const {
+    SharedCounts shared;
+    bool is_by_vectors = false;
+    const std::string taking = each_member({"lanes"}, [&](const Member& member) {
+      const int width = width_of(member), used = width <= count ? width : kernel::kLanes;
+      const Lanes lanes = lanes_of(member, width);
       // Once only the first vector has taken some, the counts differ.
-      const SharedCount shared =
-          from == 0 && lines_.reduced.size() == 1 ? shared_count(lanes) : SharedCount();
+      if (used == count)
+        return take_in_lane(
+            member, lanes,
+            wider == 0 && lines_.reduced.size() == 1 ? shared.add(member, lanes) : "");
+      is_by_vectors = true;
       return fmt::format(
-          "{{\n{4}for (int64_t start = tk::max(length & -{0}, wanted.begin & -{1}), end = "
-          "tk::min(length "
-          "& -{1}, wanted.end); "
-          "start < end; start += {1}) {{\nif (!is_cached) {{\n{2}}}\n{3}{5}}}\n}}\n",
-          from, count, prefetches(std::to_string(count)),
-          along_strip(std::to_string(count), std::max(4, count / 4),
-                      take_in_lane(lanes, shared.own)),
-          shared.first, shared.next);
-    };
-    const std::string row = fmt::format(
-        "const auto wanted = {};\n{}{}for (int64_t start = length & -tk::kLanes; start < length; "
-        "++start)\n{}",
-        wanted(), strips(0, width), width > kernel::kLanes ? strips(width, kernel::kLanes) : "",
-        at("start", take("total")));
+          "const int64_t own = ((l - lane) & {}) + lane;\n{{\nconst int64_t l = own;\n{}}}\n",
+          used - 1, take_in_lane(member, lanes));
+    });
+    const std::string size = std::to_string(count);
+    const int vectors = std::max(4, count / 4);
     return fmt::format(
-        "State total = *first;\n{} lanes;\n{{\ntk::Checked k{{context}};\n{}}}\n{}"
-        "{{\ntk::Checked k{{context}};\n{}}}\n*first = total;\n",
-        writer_.type(lanes.type()), lanes.open(), each_row(row), lanes.close_by_halves());
+        "{{\n{4}for (int64_t start = tk::max(length & -{0}, wanted.begin & -{1}), end = "
+        "tk::min(length & -{1}, wanted.end); "
+        "start < end; start += {1}) {{\nif (!is_cached) {{\n{2}}}\n{3}{5}}}\n}}\n",
+        wider, count, prefetches(size),
+        is_by_vectors ? recalling(size, each_by_vectors(size, vectors, taking))
+                      : along_strip(size, vectors, taking),
+        shared.first, shared.next);
+  }
+
+  /// A row goes into all of a member's lanes while it can, then into its first vector, and then one
+  /// by one.
+  std::string along_in_lanes() const {
+    std::set<int, std::greater<>> counts{kernel::kLanes};
+    std::string code = for_all("State{0} total{0} = *first{0};\n");
+    for (const Member& member : members_) {
+      counts.insert(width_of(member));
+      code += declare_lanes(member, width_of(member));
+    }
+    std::string row = fmt::format("const auto wanted = {};\n", wanted());
+    for (int wider = 0; const int count : counts)
+      row += strips_in_lanes(std::exchange(wider, count), count);
+    row += "for (int64_t start = length & -tk::kLanes; start < length; ++start)\n" +
+           at("start", take_into_totals());
+    const auto with_all_lanes = [&](std::string (Lanes::*work)() const) {
+      return each_member({"lanes", "total"}, [&](const Member& member) {
+        return "tk::Checked k{context};\n" + (lanes_of(member, width_of(member)).*work)();
+      });
+    };
+    return code + with_all_lanes(&Lanes::open) + each_row(row) +
+           with_all_lanes(&Lanes::close_by_halves) + for_all("*first{0} = total{0};\n");
   }
 
   std::string along_long_line() const {
@@ -577,7 +706,7 @@ class LineWriter {
                     "const int64_t count = tk::min<int64_t>(tk::kStrip, length - start);\n" +
                     prefetches("tk::kStrip") + inputs.declarations +
                     along_strip("count", 1, inputs.stores) + each_kept() +
-                    take("*first", inputs.at_lane) + "}\n}\n");
+                    take(members_[0], "*first", inputs.at_lane) + "}\n}\n");
   }
 
   /// The reducer knows how best to take a column of elements in order.
@@ -610,14 +739,19 @@ class LineWriter {
   NestText text_;
   std::optional<std::uint32_t> target_;
   int last_;
-  bool is_flat_;
+  bool is_flat_, may_do_harm_ = false;
+  // Only those whose states are flat, and that are no scans, have company. What all must agree on
+  // is asked of the first.
+  std::vector<Member> members_;
+  std::vector<std::string> inputs_;
+  std::vector<Type> input_types_;
 };
 
 }  // namespace
 
 void write_lines(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
   const Program& program = writer.program;
-  Lines lines = std::get<Lines>(sweep.tasks[0].work);
+  const Lines& lines = std::get<Lines>(sweep.tasks[0].work);
   const Reduction& use = program.reductions[lines.reduction];
   std::vector<Task> tasks = sweep.tasks;
   std::vector<Expr> indices;
@@ -628,34 +762,46 @@ void write_lines(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
   const Operands operands(writer, sweep.region, tasks, out);
 
   std::vector<plan::Action>& actions = out.stages.emplace_back().actions;
-  const auto add_action = [&](const Lines& work) {
-    const loops::Pipeline pipeline = loops::pipeline_for(
-        program, {.region = sweep.region, .tasks = {{work, {}, sweep.tasks[0].span}}});
+  const auto add_loop = [&](const std::vector<Task>& members) {
+    const loops::Pipeline pipeline =
+        loops::pipeline_for(program, {.region = sweep.region, .tasks = members});
     const loops::Nest& nest = pipeline.stages[0].nests[0];
     const auto kernel = [&](std::optional<std::uint32_t> target) {
-      return LineWriter(writer, sweep.region, operands, work,
+      return LineWriter(writer, sweep.region, operands, members,
                         spell(writer, sweep.region, operands, pipeline, nest), target)
           .write();
     };
-    plan::Lines action{work.reduction, use.target,         work.kept,
-                       work.reduced,   work.element_bytes, kernel(std::nullopt)};
+    const auto& first = std::get<Lines>(members[0].work);
+    plan::Lines action{first.reduction, use.target,          first.kept,
+                       first.reduced,   first.element_bytes, kernel(std::nullopt)};
+    action.joint_bytes = use.joint_bytes;
     if (use.is_scan()) action.scan = kernel(operands.find(stored).operand);
     writer.note_loop(nest);
-    if (std::ranges::any_of(work.inputs,
-                            [&](const Expr& e) { return writer.effects.of(e).can_fail; }))
+    const auto has_failing_input = [&](const Task& member) {
+      return std::ranges::any_of(std::get<Lines>(member.work).inputs, [&](const Expr& input) {
+        return writer.effects.of(input).can_fail;
+      });
+    };
+    if (std::ranges::any_of(members, has_failing_input))
       action.check = write_loop_nest(writer, sweep.region, operands, pipeline, nest);
-    out.can_fail |= action.check || writer.plan.reductions[work.reduction].can_fail;
-    actions.push_back(std::move(action));
+    for (const Task& member : members) {
+      action.reduction = std::get<Lines>(member.work).reduction;
+      action.target = program.reductions[action.reduction].target;
+      out.can_fail |= action.check || writer.plan.reductions[action.reduction].can_fail;
+      actions.emplace_back(action);
+    }
   };
-  const std::vector<Lines::Inner> inners = lines.inners;
-  for (Lines::Inner& inner : lines.inners) inner.inputs.clear();
-  add_action(lines);
+  std::vector<Task> members = sweep.tasks;
+  for (Lines::Inner& inner : std::get<Lines>(members[0].work).inners) inner.inputs.clear();
+  add_loop(members);
 
   std::vector<int> all(sweep.region.rank());
   std::iota(all.begin(), all.end(), 0);
   const auto outer = all.end() - lines.kept.size() - lines.reduced.size();
-  for (const Lines::Inner& inner : inners)
-    add_action({inner.reduction, inner.inputs, {outer, all.end()}, {all.begin(), outer}});
+  for (const Lines::Inner& inner : lines.inners)
+    add_loop({{Lines{inner.reduction, inner.inputs, {outer, all.end()}, {all.begin(), outer}},
+               {},
+               sweep.tasks[0].span}});
 }
 
 }  // namespace tessel::emit

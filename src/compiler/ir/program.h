@@ -82,6 +82,9 @@ struct Reduction {
   std::optional<ReductionId> at_owners;  // As in plan::Reduction.
   Span span;
   int lanes = kernel::kLanes;  // If it `runs_in_lanes`. Two vectors of them take turns.
+  /// Along dimensions, if it shares a loop: the bytes of all the states there. They choose where it
+  /// runs, so that all agree.
+  std::uint64_t joint_bytes = 0;
   bool inputs_can_fail = false;
   bool picks_element = false;   // It only tells every process the value of one.
   bool is_conditional = false;  // It begins under the program's own `if`, and ends outside that.
@@ -114,7 +117,8 @@ struct Group {
   std::vector<Expr> inputs;
   std::optional<Expr> key;  // As in plan::Group.
 };
-/// As plan::Lines. It is its sweep's only task, and takes no product.
+/// As plan::Lines. It takes no product. Its sweep has no other tasks but reductions along the same
+/// lines (passes/join_lines.h).
 struct Lines {
   ReductionId reduction;
   std::vector<Expr> inputs;

@@ -20,18 +20,20 @@ int count_strided(const std::vector<Expr>& values, VariableId index) {
   return count;
 }
 
+enum class Bound { none, sliding, ragged };
+
 /// Whether some part of a conjunction has the index alone on that side of `<` or `<=`, and on the
-/// other a bound that follows the `kept` indices other than step for step.
-bool bounds(const Expr& mask, VariableId index, int side, std::span<const VariableId> kept) {
+/// other a bound that follows the `kept` indices: step for step, or otherwise.
+Bound bound_in(const Expr& mask, VariableId index, int side, std::span<const VariableId> kept) {
   const auto& sides = mask.operands;
   if (mask.op == Op::logical_and)
-    return bounds(sides[0], index, side, kept) || bounds(sides[1], index, side, kept);
+    return std::max(bound_in(sides[0], index, side, kept), bound_in(sides[1], index, side, kept));
   if ((mask.op != Op::less && mask.op != Op::less_equal) || !is_variable(sides[side], index) ||
       uses(sides[1 - side], {&index, 1}) || !uses(sides[1 - side], kept))
-    return false;
+    return Bound::none;
   const auto bound = affine_in(sides[1 - side], kept);
-  return !bound ||
-         std::ranges::none_of(bound->factors, [](const Term& t) { return t.is(1) || t.is(-1); });
+  const auto is_step = [](const Term& factor) { return factor.is(1) || factor.is(-1); };
+  return bound && std::ranges::any_of(bound->factors, is_step) ? Bound::sliding : Bound::ragged;
 }
 
 }  // namespace
@@ -42,7 +44,9 @@ void put_segments_innermost(std::vector<int>& order, const Expr& mask,
   const auto results = std::span(indices).first(kept);
   const int innermost = order.back();
   for (int d = std::ssize(indices) - 1; d >= kept; --d) {
-    if (!bounds(mask, indices[d], 0, results) || !bounds(mask, indices[d], 1, results)) continue;
+    const auto [weaker, stronger] = std::minmax(
+        {bound_in(mask, indices[d], 0, results), bound_in(mask, indices[d], 1, results)});
+    if (weaker == Bound::none || stronger != Bound::ragged) continue;
     const auto is_crossed = [&](const Expr& part) {
       return part.op == Op::element && uses(part.operands.back(), {&indices[innermost], 1}) &&
              count_strided({part}, indices[d]) > 0;

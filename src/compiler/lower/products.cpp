@@ -383,6 +383,8 @@ std::optional<Expr> lower_plain_product(Builder& builder, const Expr& expr, cons
   if (may_vanish(entry) && !is_ordinary(entry)) return std::nullopt;
   // Multiplying a complex number by one would spread an infinity or a NaN to its other part.
   if (others.empty() && expr.type.is_complex()) return std::nullopt;
+  // The sums of a dense matrix's lines would not repay making it an operator.
+  if (others.empty() && !builder.may_be_sparse.contains(match->matrix)) return std::nullopt;
   ProductLowering product(builder, expr, site, summed, *match);
   if (!product.suits()) return std::nullopt;
   if (others.empty()) others = {apply(Op::convert, expr.type, {integer(1)})};

@@ -12,7 +12,6 @@
 #include "compiler/lower/record_fields.h"
 #include "compiler/lower/row_bounds.h"
 #include "compiler/lower/scalings.h"
-#include "compiler/lower/sibling_statements.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/strands.h"
 #include "compiler/lower/versions.h"
@@ -26,7 +25,6 @@ ir::Program lower(tree::Program program, const FileFormats& formats, const SizeC
       choose_storage(program, formats, sizes).may_be_sparse;
   SplitArrays split = split_into_components(program, may_be_sparse);
   split_into_fields(program, may_be_sparse, split);
-  gather_siblings(program, may_be_sparse);
   const std::size_t first_of_meshes = program.arrays.size();
   const MeshSteps mesh_steps = renumber_meshes(program, may_be_sparse);
   // A table's copy, which holds the new numbers, has its name only for the sake of messages.

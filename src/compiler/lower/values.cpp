@@ -76,7 +76,6 @@ Expr lower_value(Builder& builder, Expr expr, const Site& site) {
     if (auto element = lower_spread_element(builder, expr, site)) return std::move(*element);
   if (is_lazy(expr)) return lower_lazy(builder, std::move(expr), site);
   if (is_table(expr)) return expr;
-  if (expr.operands.size() > 1) lower_sibling_reductions(builder, expr, site);
   for (Expr& operand : expr.operands) operand = lower_value(builder, std::move(operand), site);
   if (std::ranges::any_of(expr.operands, tree::is_table))
     return lower_tables(builder, std::move(expr), site);

@@ -143,10 +143,6 @@ std::optional<Expr> lower_spread_element(Builder& builder, const Expr& expr, con
 /// Gives every process the value of one element, in a round that it can share with reductions.
 Expr lower_single_element(Builder& builder, Expr element);
 
-// sibling_reductions.cpp
-/// Lowers as one some reductions in `expr` that run along the same lines, and leaves their results.
-void lower_sibling_reductions(Builder& builder, Expr& expr, const Site& site);
-
 // windows.cpp
 /// A short sum over a window or over layers, term by term. It is not yet lowered.
 std::optional<Expr> written_out(const Builder& builder, const Expr& expr, const Site& site);

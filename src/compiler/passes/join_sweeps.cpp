@@ -13,6 +13,7 @@
 #include "compiler/ir/liveness.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
+#include "compiler/passes/join_lines.h"
 
 namespace tessel::passes {
 namespace {
@@ -214,7 +215,11 @@ class Arrangement {
 bool join(const Program& program, EffectAnalysis& effects, Sweep& sweep, const Sweep& next) {
   const Task& task = next.tasks[0];
   if (!same_placement(program, sweep, next) || sweep.tasks.size() >= kMostTasks) return false;
-  if (runs_alone(task) || runs_alone(sweep.tasks[0])) return false;
+  if (runs_alone(task) || runs_alone(sweep.tasks[0])) {
+    if (!can_join_lines(program, effects, sweep, task)) return false;
+    sweep.tasks.push_back(task);
+    return true;
+  }
   // A product takes all its scales before the sweep that feeds it starts.
   const auto* feed = std::get_if<Feed>(&task.work);
   if (feed && program.products[feed->product].info.scales) return false;
@@ -226,6 +231,8 @@ bool join(const Program& program, EffectAnalysis& effects, Sweep& sweep, const S
 }
 
 void group_as_in(const Program& fused, Program& program) {
+  for (const ReductionId id : program.reductions.ids())
+    program.reductions[id].joint_bytes = fused.reductions[id].joint_bytes;
   std::map<ReductionId, plan::Skew> skews;
   for_each_statement(fused, [&](const Statement& statement) {
     const auto* sweep = statement.as<Sweep>();

@@ -118,10 +118,12 @@ class Finder {
   Effects unfinished(const Run& run, Effects delivery) const {
     for (const BandMember member : run.members) {
       if (!ends_lines_in_band(member)) continue;
-      const ReductionId id = std::get<Lines>(member.sweep->tasks[0].work).reduction;
-      if (!delivery.states.written.contains(id)) continue;
-      delivery.arrays.read.erase(program_.reductions[id].target);
-      delivery.arrays.written.erase(program_.reductions[id].target);
+      for (const Task& task : member.sweep->tasks) {
+        const ReductionId id = std::get<Lines>(task.work).reduction;
+        if (!delivery.states.written.contains(id)) continue;
+        delivery.arrays.read.erase(program_.reductions[id].target);
+        delivery.arrays.written.erase(program_.reductions[id].target);
+      }
     }
     return delivery;
   }

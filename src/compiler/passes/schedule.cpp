@@ -7,6 +7,7 @@
 
 #include "compiler/ir/walk.h"
 #include "compiler/passes/branch_rounds.h"
+#include "compiler/passes/join_lines.h"
 #include "compiler/passes/join_sweeps.h"
 #include "compiler/passes/passes.h"
 
@@ -236,6 +237,7 @@ void schedule(Program& program) {
     take_rounds_out_of_branches(program, block);
     block = Scheduler(program, block).run();
   });
+  weigh_joint_states(program);
 }
 
 }  // namespace tessel::passes

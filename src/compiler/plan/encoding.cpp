@@ -38,7 +38,8 @@ TESSEL_MEMBERS(Operand, access, reads, writes, before, after, guarded, span, any
 TESSEL_MEMBERS(Compute, kernel)
 TESSEL_MEMBERS(Accumulate, reduction, inputs)
 TESSEL_MEMBERS(Group, reduction, inputs, target, key)
-TESSEL_MEMBERS(Lines, reduction, target, kept, reduced, element_bytes, fold, scan, check)
+TESSEL_MEMBERS(Lines, reduction, target, kept, reduced, element_bytes, fold, scan, check,
+               joint_bytes)
 TESSEL_MEMBERS(Feed, product, column, operands, doubt)
 TESSEL_MEMBERS(Support, kind, parts, number)
 TESSEL_MEMBERS(Append, array, values, positions, adds, replaces, if_few, support)

@@ -107,11 +107,14 @@ struct Group {
 
 /// Reduces or scans each line: the positions that agree in the `kept` dimensions, taken in
 /// row-major order of the `reduced` ones. It is its sweep's first action, and chooses its own
-/// blocks. Any others are Lines inside it (ir::Lines::Inner), which fill a column for each block.
+/// blocks. Any others are members of its loop, with the same lines and kernels; or else Lines
+/// inside it (ir::Lines::Inner), which fill a column for each block.
 ///
 /// A reduction's target is over the kept dimensions, as listed, and is complete after the next
 /// Deliver. A scan's is over the sweep's region, and is an operand.
 struct Lines {
+  static constexpr std::size_t kMostMembers = 8;
+
   ReductionId reduction;
   ArrayId target;
   std::vector<int> kept, reduced;
@@ -119,6 +122,7 @@ struct Lines {
   KernelId fold;                    // Takes a block into its states.
   std::optional<KernelId> scan;     // The same, storing each result.
   std::optional<KernelId> check;    // Finds the trap, after kernel::kSomeInputFailed.
+  std::uint64_t joint_bytes = 0;    // As in ir::Reduction.
 };
 
 /// Hands the block of a product's vector to the operator. The sweep covers that side's region.
