@@ -3,6 +3,7 @@
 // tessel-simulator lives ...       the same with lives.h in place of schedule.h
 // tessel-simulator histories ...   the same with histories/histories.h
 // tessel-simulator interim ...     the same schedules, with saves between iterations too
+// tessel-simulator quick ...       the same schedules, with saves that get no record
 #include <fmt/format.h>
 
 #include <iostream>
@@ -14,16 +15,18 @@
 int main(int count, char** words) {
   const std::string_view kind = count > 1 ? words[1] : "";
   const bool plays_commands = kind == "lives" || kind == "histories";
-  const bool has_interims = kind == "interim";
-  count -= plays_commands || has_interims;
+  const bool has_kind = plays_commands || kind == "interim" || kind == "quick";
+  count -= has_kind;
   if (count != 2 && count != 3) {
-    fmt::print(stderr, "usage: {} [lives | histories | interim] SEED [COUNT]\n", words[0]);
+    fmt::print(stderr, "usage: {} [lives | histories | interim | quick] SEED [COUNT]\n", words[0]);
     return 2;
   }
-  words += plays_commands || has_interims;
+  words += has_kind;
   const auto play = kind == "lives" ? tessel::simulator::run_life : tessel::simulator::run_history;
   using tessel::simulator::Saves;
-  const Saves saves = has_interims ? Saves::also_between : Saves::at_iterations;
+  const Saves saves = kind == "interim" ? Saves::also_between
+                      : kind == "quick" ? Saves::quick
+                                        : Saves::at_iterations;
   const std::uint64_t first = std::stoull(words[1]), many = count == 3 ? std::stoull(words[2]) : 1;
   tessel::simulator::Totals totals;
   std::uint64_t violations = 0;

@@ -45,11 +45,12 @@ enum class Kind {
 
 bool loses_domains(Kind kind) { return kind == Kind::shaken || kind == Kind::racks; }
 
-Shape draw_shape(Clock& clock, Kind kind) {
+Shape draw_shape(Clock& clock, Kind kind, Saves saves) {
   protocol::JobTerms job{.processes = 1 + clock.below(9),
                          .machines = 2 + clock.below(3),
                          .spares = kind == Kind::lasting ? 1 + clock.below(2) : clock.below(3),
-                         .fan_out = 1 + clock.below(4)};
+                         .fan_out = 1 + clock.below(4),
+                         .quick_saves_s = saves == Saves::quick ? 1e9 : 0};
   if (kind == Kind::divided) {
     job.machines = 2;
     job.spares = 3 + clock.below(3);
@@ -86,10 +87,11 @@ class Schedule {
   Schedule(std::uint64_t seed, Kind kind, std::ostream* trace, Saves saves)
       : clock_(seed),
         kind_(kind),
-        shape_(draw_shape(clock_, kind_)),
+        shape_(draw_shape(clock_, kind_, saves)),
         cluster_(clock_, shape_, trace),
         faults_(cluster_) {
-    cluster_.workshop.makes_interim_saves = saves == Saves::also_between;
+    cluster_.workshop.makes_interim_saves =
+        saves == Saves::also_between || (saves == Saves::quick && seed % 4 == 0);
     cluster_.workshop.has_slow_leavers = true;
   }
 

@@ -55,7 +55,9 @@ struct Totals {
   double simulated_s = 0;
 };
 
-enum class Saves { at_iterations, also_between };
+/// If they are `quick`, all that may go without a record do. Every fourth such schedule has some
+/// between iterations too.
+enum class Saves { at_iterations, also_between, quick };
 
 /// Returns the promise that was broken, if any. What happens is written to `trace`, unless that is
 /// null.

@@ -71,6 +71,17 @@ std::set<std::string> other_disks_of(const std::filesystem::path& directory) {
   return folders;
 }
 
+/// If later saves went without a record: the latest that is intact here, or else the latest.
+CheckpointId last_saved(const Record& record, const AllFindings& found) {
+  std::pair best(false, record.checkpoint);
+  if (record.last_save != Record::LastSave::maybe_later) return best.second;
+  for (const auto& [checkpoint, findings] : found) {
+    if (checkpoint.epoch == record.epoch && checkpoint >= record.checkpoint)
+      best = std::max(best, {findings.damaged.empty(), checkpoint});
+  }
+  return best.second;
+}
+
 void verify_store(const std::filesystem::path& directory, nlohmann::json& result) {
   constexpr int kAttempts = 20;
   std::optional<Record> record;
@@ -90,6 +101,7 @@ void verify_store(const std::filesystem::path& directory, nlohmann::json& result
   std::string job = directory.filename().string().substr(std::size("job-") - 1);
   if (Store(directory).is_foreign()) result["other_builds"].push_back(job);
   for (const std::string& folder : other_disks_of(directory)) result["also_read"].push_back(folder);
+  if (record) record->checkpoint = last_saved(*record, found);
   if (record) result["records"].push_back(describe(job, *record));
   for (const auto& [checkpoint, findings] : found) {
     result["checkpoints"].push_back({{"job", job},

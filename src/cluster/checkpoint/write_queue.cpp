@@ -5,7 +5,8 @@ namespace tessel::checkpoint {
 void WriteQueue::push(std::vector<Write> writes) {
   std::unique_lock lock(mutex_);
   if (closed_) return;
-  for (Write& write : writes) writes_.emplace(write.offset, std::move(write));
+  for (Write& write : writes)
+    writes_.emplace(write.offset < Superblock::kEnd ? kNoEnd : write.offset, std::move(write));
   lock.unlock();
   changed_.notify_one();
 }

@@ -39,6 +39,10 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
 
   void begin(Whereabouts whereabouts) {
     whereabouts_ = std::move(whereabouts);
+    if (whereabouts_.keeps_old_files) {
+      own_.keep_old_files();
+      guarded_.keep_old_files();
+    }
     if (guarded_.name().tiles.empty()) return;
     start_writers(guarded_);
     start_thread([this] {
@@ -132,7 +136,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   }
 
   std::vector<Origin> archived_copies() {
-    const auto& [from, sources, archive, all_tiles, is_archived] = whereabouts_;
+    const auto& [from, sources, archive, all_tiles, is_archived, keeps_old_files] = whereabouts_;
     if (archive.empty()) return {};
     ++archive_reads;
     // That is this machine's trouble, and no reason to give the checkpoint up.
@@ -192,16 +196,25 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     for (std::size_t disk = 0; disk <= setting_.store->other_disks.size(); ++disk) {
       start_thread([this, &copy] {
         while (const std::optional<job::Point> synced = copy.write_until_synced()) {
-          tell([this, &copy, synced] { handlers_.on_synced(copy.name().tiles, *synced, pace()); });
+          note_synced(*synced);
           if (synced == whereabouts_.from.point()) start_thread([&copy] { copy.fetch_the_rest(); });
         }
       });
     }
   }
 
-  protocol::Pace pace() {
-    std::lock_guard lock(mutex_);
-    return pace_;
+  /// The loop is woken once for both copies.
+  void note_synced(job::Point point) {
+    std::vector<checkpoint::TileRun> copies{own_.name().tiles, guarded_.name().tiles};
+    std::erase_if(copies, std::mem_fn(&checkpoint::TileRun::empty));
+    std::unique_lock lock(mutex_);
+    if (++synced_copies_ < copies.size()) return;
+    synced_copies_ = 0;
+    const protocol::Pace pace = pace_;
+    lock.unlock();
+    tell([=, this] {
+      for (const checkpoint::TileRun tiles : copies) handlers_.on_synced(tiles, point, pace);
+    });
   }
 
   void tell(net::Callback news) {
@@ -227,7 +240,8 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   std::atomic<bool> is_looking_ = false;
   std::mutex mutex_;
   protocol::Pace pace_;
-  net::Loop* loop_;  // Null once closed.
+  std::size_t synced_copies_ = 0;  // Of the save under way.
+  net::Loop* loop_;                // Null once closed.
 };
 
 Copier::Copier(net::Loop& loop, Setting setting, Handlers handlers)

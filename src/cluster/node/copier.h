@@ -32,7 +32,8 @@ class Copier {
     std::vector<protocol::CopySource> sources;  // Other machines.
     std::string archive;                        // The job's directory there, or empty.
     int all_tiles = 0;
-    bool is_archived = false;  // It has been seen there.
+    bool is_archived = false;      // It has been seen there.
+    bool keeps_old_files = false;  // As in protocol::Begin.
   };
   /// These are called on the loop, and not after the copier is destroyed.
   struct Handlers {

@@ -228,7 +228,8 @@ struct Begin {
   std::vector<CopySource> sources;
   bool accept_older = false;  // If this checkpoint is of no use, an older one will be tried.
   std::uint32_t generation = 0;
-  TESSEL_FIELDS(gate, sources, accept_older, generation)
+  bool keeps_old_files = false;  // They have the checkpoint before, which may be the last saved.
+  TESSEL_FIELDS(gate, sources, accept_older, generation, keeps_old_files)
 };
 /// How to reach a seat's node and workers.
 struct Listing {
@@ -249,9 +250,10 @@ struct Commit {
   enum class Archive : std::uint8_t { no, beside_the_workers, at_once };
   Archive archive = Archive::no;
   CheckpointId kept;  // The archive must not lose this one for it.
-  TESSEL_FIELDS(point, archive, kept)
+  Record::LastSave last_save = Record::LastSave::this_one;
+  TESSEL_FIELDS(point, archive, kept, last_save)
 };
-/// Every holder has recorded it, and so has a majority, so it is saved.
+/// Every holder has recorded it, or may go without, and so has a majority. So it is saved.
 struct Release {
   Gate gate;
   TESSEL_FIELDS(gate)
