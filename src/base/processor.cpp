@@ -29,7 +29,8 @@ int usable_cores() {
   const std::int64_t allowed = sched_getaffinity(0, sizeof cores, &cores) == 0
                                    ? CPU_COUNT(&cores)
                                    : sysconf(_SC_NPROCESSORS_ONLN);  // Too many for a cpu_set_t.
-  return int(std::min(allowed, cores_of_control_group().value_or(allowed)));
+  static const auto quota = cores_of_control_group();
+  return int(std::min(allowed, quota.value_or(allowed)));
 }
 
 }  // namespace tessel

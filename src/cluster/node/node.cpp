@@ -502,7 +502,6 @@ ExitStatus run(const NodeOptions& given) {
   for (int ignored : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(ignored, SIG_IGN);
   if (const char* rdma = std::getenv("TESSEL_RDMA"); rdma && *rdma) transport::expect_fabric(rdma);
   Zygote zygote(run_worker, kZygoteWord);
-  const std::jthread preloader(preload_cores);
   while (true) {
     try {
       return Node(options, zygote).run();

@@ -164,8 +164,9 @@ class Lexer {
   Kind word() {
     const std::size_t begin = at_;
     skip_while(is_word);
-    return std::ranges::count(kKeywords, text_.substr(begin, at_ - begin)) ? Kind::keyword
-                                                                           : Kind::name;
+    const std::string_view text = text_.substr(begin, at_ - begin);
+    const auto is_it = [&](std::string_view word) { return word[0] == text[0] && word == text; };
+    return std::ranges::any_of(kKeywords, is_it) ? Kind::keyword : Kind::name;
   }
 
   /// Letters that touch a number stay in its token, so that `2x` is reported as a bad number.

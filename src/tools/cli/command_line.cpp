@@ -403,8 +403,6 @@ ExitStatus run(int count, char** words) {
   anchor_search_paths();
   // A bundle is started through the loader, whose name `ps` would show.
   if (std::getenv(kLauncherVariable)) ::prctl(PR_SET_NAME, "tessel");
-  // hwloc's plugins find graphics cards and such, and take longer to load than all of Tessel.
-  ::setenv("HWLOC_PLUGINS_PATH", "/nonexistent", /*overwrite=*/0);
   // If a standard stream is closed, some file of ours would take its place and be printed into.
   while (::fcntl(STDIN_FILENO, F_GETFD) < 0 || ::fcntl(STDOUT_FILENO, F_GETFD) < 0 ||
          ::fcntl(STDERR_FILENO, F_GETFD) < 0) {

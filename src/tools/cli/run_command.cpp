@@ -3,7 +3,6 @@
 
 #include <cmath>
 #include <fstream>
-#include <future>
 #include <sstream>
 
 #include "base/address.h"
@@ -16,7 +15,6 @@
 #include "cluster/launch/launchers.h"
 #include "cluster/launch/ledger_writer.h"
 #include "cluster/launch/run.h"
-#include "cluster/node/spawning/cores.h"
 #include "compiler/compiler.h"
 #include "front/interpret/interpret.h"
 #include "tools/cli/file_checks.h"
@@ -159,12 +157,7 @@ launch::Outcome compile_and_run(RunOptions& options, const LoadedProgram& progra
 }  // namespace
 
 ExitStatus run_program(RunOptions options) {
-  const LoadedProgram program = [&] {
-    // Reading the host's cores takes as long as checking a program. It ends before any fork.
-    const bool may_pin = !options.interpret && options.request.job.processes != 1;
-    const std::future<void> cores = may_pin ? std::async(node::preload_cores) : std::future<void>();
-    return load(options.program, LoadFor::run);
-  }();
+  const LoadedProgram program = load(options.program, LoadFor::run);
   require_directory("--output", options.request.job.output_directory);
   require_lawful_reductions(program, interpret::Inputs::in_files);
   complete_request(options, program);

@@ -2,38 +2,41 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <hwloc.h>
 #include <sched.h>
 #include <sys/file.h>
 
 #include <algorithm>
 #include <cstdlib>
+#include <map>
+#include <optional>
+#include <ranges>
 
+#include "base/errors.h"
 #include "base/processor.h"
 
 namespace tessel::node {
 namespace {
 
-/// The hardware threads that this process may use, by core, with neighbouring cores together.
+/// The number at the start of one of the files that describe a hardware thread.
+std::optional<int> topology_of(int thread, const char* name) try {
+  return std::atoi(
+      read_file(fmt::format("/sys/devices/system/cpu/cpu{}/topology/{}", thread, name)).c_str());
+} catch (const WorldError&) {
+  return std::nullopt;
+}
+
+/// The hardware threads that this process may use, by core, with each package's cores together.
+/// hwloc took a third of a short command's time to say the same (journal/a-quicker-start.md).
 std::vector<std::vector<int>> read_cores() {
-  hwloc_topology_t topology;
-  if (hwloc_topology_init(&topology) != 0) return {};
-  // The x86 back end visits every core in turn, which takes long on a busy machine.
-  hwloc_topology_set_components(topology, HWLOC_TOPOLOGY_COMPONENTS_FLAG_BLACKLIST, "x86");
-  hwloc_topology_set_cache_types_filter(topology, HWLOC_TYPE_FILTER_KEEP_NONE);
-  std::vector<std::vector<int>> cores;
-  if (hwloc_topology_load(topology) == 0) {
-    const cpu_set_t allowed = allowed_threads();
-    hwloc_obj_t thread = nullptr, last_core = nullptr;
-    while ((thread = hwloc_get_next_obj_by_type(topology, HWLOC_OBJ_PU, thread))) {
-      if (!CPU_ISSET(thread->os_index, &allowed)) continue;
-      const auto core = hwloc_get_ancestor_obj_by_type(topology, HWLOC_OBJ_CORE, thread);
-      if (!core || core != std::exchange(last_core, core)) cores.emplace_back();
-      cores.back().push_back(thread->os_index);
-    }
-  }
-  hwloc_topology_destroy(topology);
-  return cores;
+  const cpu_set_t allowed = allowed_threads();
+  std::map<std::pair<int, int>, std::vector<int>> by_package_and_first_thread;
+  for (int thread = 0; thread < CPU_SETSIZE; ++thread)
+    if (CPU_ISSET(thread, &allowed))
+      by_package_and_first_thread[{topology_of(thread, "physical_package_id").value_or(0),
+                                   topology_of(thread, "thread_siblings_list").value_or(thread)}]
+          .push_back(thread);
+  const auto cores = std::views::values(by_package_and_first_thread);
+  return {cores.begin(), cores.end()};
 }
 
 const std::vector<std::vector<int>>& host_cores() {
@@ -97,7 +100,5 @@ void pin_to(const std::vector<int>& cores) {
   for (const int core : cores) CPU_SET(core, &set);
   ::sched_setaffinity(0, sizeof set, &set);
 }
-
-void preload_cores() { host_cores(); }
 
 }  // namespace tessel::node

@@ -33,7 +33,4 @@ CoreClaim claim_cores(const CoreRequest& request);
 /// Keeps the calling thread on these cores.
 void pin_to(const std::vector<int>& cores);
 
-/// Spares the first claim a few milliseconds. Any thread may call it.
-void preload_cores();
-
 }  // namespace tessel::node
