@@ -10,6 +10,7 @@
 #include "compiler/ir/bands.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
+#include "compiler/ir/large_tables.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
 #include "compiler/save_costs.h"
@@ -194,6 +195,9 @@ class Explainer {
           continue;
         else if (std::ranges::count(extents_of(*read), TableExtent::picked) > 0)
           needs.insert("fetches just what it looks up in " + name(array_of(*read)));
+        else if (may_be_searched(program_, *read))
+          needs.insert("looks up in " + name(array_of(*read)) +
+                       ": a machine shares one copy, or fetches just what is read");
         else if (sweep.sharing == Sharing::replicated ||
                  (is_table(*read) && !std::ranges::count(extents_of(*read), TableExtent::followed)))
           needs.insert("each tile holds a whole copy of " + name(array_of(*read)));
@@ -292,7 +296,6 @@ class Explainer {
         {If::Asks::the_program, {"if", "else"}},
         {If::Asks::if_listable,
          {"if its operands are stored sparsely", "else, visiting the zeros too"}},
-        {If::Asks::if_table_fits, {"if each tile can hold all that it might look up", "else"}},
         {If::Asks::if_less_moves, {"if this way moves fewer bytes", "else"}},
         {If::Asks::if_inner_results_are_many,
          {"if the inner results would outgrow their data", "else"}},
@@ -300,7 +303,6 @@ class Explainer {
         {If::Asks::if_rows_are_long, {"if the rows are long enough to store their bounds", "else"}},
         {If::Asks::if_rows_are_at_hand,
          {"", "or, if moving its arrays would cost too much, or it is too long to go unsaved"}},
-        {If::Asks::if_fetching_pays, {"", "or, if that would cost more than whole copies"}},
         {If::Asks::if_first_trip, {"on the first trip only", ""}}};
     nested(span, kHeadings.at(branch.asks).first, branch.then);
     nested(span, kHeadings.at(branch.asks).second, branch.otherwise);
@@ -370,14 +372,6 @@ class Explainer {
     match(
         statement.node, [&](const Sweep& s) { describe(s, statement.span); },
         [&](const PrivateLoop& s) { describe(s, statement.span); },
-        [&](const Fetching& s) {
-          std::vector<std::string> arrays;
-          for (ArrayId array : s.arrays) arrays.push_back(name(array));
-          tell(
-              fmt::format("one pass that fetches what its call reads of {}, and a round; more of "
-                          "both if that has changed",
-                          fmt::join(arrays, ", ")));
-        },
         [&](const Scope& s) { describe(s.body); },
         [&](const Bands& s) { describe(s, statement.span); },
         [&](const If& s) { describe(s, statement.span); },
@@ -416,9 +410,6 @@ class Explainer {
           if (s.kind == Renumber::Kind::begin)
             tell("renumber the mesh of " + name(s.arrays[0].array) + ", if it is in no order");
           if (s.kind == Renumber::Kind::move_back) tell("return to the mesh's own numbering");
-        },
-        [&](const Gather& s) {
-          tell("gather from " + name(s.source) + ": requests, then replies");
         },
         [&](const Scatter& s) {
           tell((s.adds ? "add at their subscripts to " : "scatter to ") + name(s.target) +

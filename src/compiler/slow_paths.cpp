@@ -105,8 +105,7 @@ class Pricer {
     using enum If::Asks;
     if (branch.asks == if_first_trip) return;
     if (branch.asks == the_program) return price(branch.then, 0.5), price(branch.otherwise, 0.5);
-    const bool is_other = (branch.asks == if_table_fits && !tables_fit(branch.then)) ||
-                          (branch.asks == if_less_moves && has_many_keyed_rows(branch.then));
+    const bool is_other = branch.asks == if_less_moves && has_many_keyed_rows(branch.then);
     const bool outer = std::exchange(in_query_, in_query_ || branch.asks == if_listable);
     price(is_other ? branch.otherwise : branch.then);
     in_query_ = outer;
@@ -130,19 +129,6 @@ class Pricer {
     return !use.at_owners && bytes(program_.arrays[use.target]) > sizes_.size(sweep->region);
   }
 
-  bool tables_fit(const Block& block) const {
-    constexpr double kMostElements = 1 << 21;  // About what kernel::can_look_up allows 8 tiles.
-    const Sweep* sweep = first_sweep(block);
-    for (const Expr* read : sweep ? elements_read(sweep->tasks[0]) : std::vector<const Expr*>()) {
-      double held = 1;
-      for (int d = 0; const TableExtent extent : extents_of(*read))
-        held *=
-            (++d, extent == TableExtent::followed) ? 1 : sizes_.extent(array(*read).region, d - 1);
-      if (held > std::max(kMostElements, sizes_.size(sweep->region) / 4)) return false;
-    }
-    return true;
-  }
-
   void price_step() {
     if (!loop_) return;
     waste(kStep, *loop_, "a trip does so little that starting its steps takes much of its time",
@@ -161,19 +147,10 @@ class Pricer {
 
   void price(const Declare& declare, Span span) {
     const Array& made = program_.arrays[declare.array];
-    if (loop_) declared_in_loops_.insert(declare.array);
     if (!loop_ || declare.overwritten || made.starts_sparse || made.info.is_queried) return;
     waste(3 * traffic(made), span,
           "each trip fills " + quoted(made.info) + " with zeros, stores some of it, and reads all",
           "give every element its value in one statement, or compute it where it is used");
-  }
-
-  void price(const Gather& gather, Span span) {
-    price_step();
-    waste(kSortedElement * sizes_.size(program_.arrays[gather.target].region), span,
-          quoted(program_.arrays[gather.source].info) +
-              " may be sparse, and is too large to hold, so its owners are asked for each element",
-          "make the statement's own index its first subscript, or look up in a smaller array");
   }
 
   void price(const Scatter& scatter, Span) {
@@ -207,8 +184,6 @@ class Pricer {
   void price(const Fourier& transform, Span) {
     pay(kSortedElement * sizes_.size(program_.arrays[transform.source].region));
   }
-
-  void price(const Fetching& fetching, Span span) { price(fetching.sweep, span); }
 
   void price(const PrivateLoop& loop, Span) {
     price_step();
@@ -305,12 +280,6 @@ class Pricer {
   void price_access(const Sweep& sweep, const Task& task, const Expr& element) {
     const Array& named = array(element);
     const double count = sizes_.size(sweep.region);
-    if (std::ranges::count(extents_of(element), TableExtent::picks) > 0 &&
-        declared_in_loops_.contains(array_of(element)))
-      waste(
-          kSortedElement * sizes_.size(named.region), task.span,
-          named.info.name + " change on each trip, so the owners are asked for each element afresh",
-          "make the statement's own index its first subscript, or look up in a smaller array");
     if (named.product || is_table(element)) return;
     pay(traffic(named) * std::min(1.0, count / std::max(1.0, sizes_.size(named.region))));
     const std::vector<Affine> subscripts = subscripts_of(program_, element, sweep.region.rank());
@@ -423,7 +392,6 @@ class Pricer {
   OperationCounter operations_{program_, [this](const auto& range) { return sizes_.trips(range); }};
   std::optional<Span> loop_;  // The innermost around what is being priced,
   double times_ = 1;          // and how often that runs.
-  std::set<ArrayId> declared_in_loops_;
   Effects changing_;          // What that loop does.
   bool in_query_ = false;     // Whether it is to visit only nonzeros.
   std::set<ArrayId> shrunk_;  // To a band, by the loop around it.

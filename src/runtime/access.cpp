@@ -24,6 +24,15 @@ Affine indices_of(const plan::Access& access, const dense::Region& region, const
   return map;
 }
 
+kernel::View view_of(const dense::Patch& elements, const dense::Affine& positions) {
+  kernel::View view{elements.at(positions.base)};
+  std::ranges::copy(elements.step, view.array_step);
+  for (int a = 0; a < positions.array_rank; ++a)
+    for (int d = 0; d < positions.sweep_rank; ++d)
+      view.step[d] += positions.slope[a][d] * elements.step[a];
+  return view;
+}
+
 void add_reads(Instance& array, const plan::Operand& operand, const Affine& indices,
                const dense::Region& region) {
   if (region.box().empty()) return;

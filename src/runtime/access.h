@@ -13,6 +13,9 @@ namespace tessel::runtime {
 dense::Affine indices_of(const plan::Access& access, const dense::Region& region,
                          const Frame& frame);
 
+/// What a kernel sees of these elements, if each index of its sweep names those `positions`.
+kernel::View view_of(const dense::Patch& elements, const dense::Affine& positions);
+
 /// Adds to the array's `reads` all that the operand may name, on any worker, in a sweep of
 /// `region`.
 void add_reads(Instance& array, const plan::Operand& operand, const dense::Affine& indices,

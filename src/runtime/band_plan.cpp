@@ -9,6 +9,7 @@
 
 #include "base/thresholds.h"
 #include "comm/collectives/setup.h"
+#include "runtime/table_reach.h"
 
 namespace tessel::runtime {
 namespace {
@@ -164,6 +165,7 @@ bool BandPlan::find_place(std::size_t number, BandSweep::Place& place) {
     }
     ++i;
   }
+  if (may_search(worker_, *member.sweep)) return false;
   place.is_with_results =
       member.lines && !member.lines->scan && placers_[number]->prefers_results();
   const plan::Access* const anchor = place.is_with_results  ? &member.uses.back().operand.access

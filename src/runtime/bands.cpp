@@ -20,15 +20,6 @@ Box narrowed(Box box, int d, std::int64_t low, std::int64_t high) {
   return box;
 }
 
-kernel::View view_of(const dense::Patch& elements, const dense::Affine& positions) {
-  kernel::View view{elements.at(positions.base)};
-  std::ranges::copy(elements.step, view.array_step);
-  for (int a = 0; a < positions.array_rank; ++a)
-    for (int d = 0; d < positions.sweep_rank; ++d)
-      view.step[d] += positions.slope[a][d] * elements.step[a];
-  return view;
-}
-
 /// The dimension of the operand's array that follows this one of the sweep, or -1.
 int following(const plan::Operand& operand, int d) {
   const std::vector<plan::Subscript>& all = operand.access.subscripts;

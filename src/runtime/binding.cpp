@@ -38,7 +38,8 @@ Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* c
       region_(worker.frame.region(sweep.region, sweep.rank)),
       indices_(sweep.operands.size()),
       has_moved_(sweep.operands.size()),
-      operands_(sweep.operands.size()) {
+      operands_(sweep.operands.size()),
+      tables_(std::make_unique<LargeTables>(worker, sweep)) {
   if (!dense::checked_size(region_))
     worker.traps.raise(
         {.code = "run",
@@ -201,17 +202,21 @@ dense::Box Binding::between_neighbours(TileId tile) const {
 void Binding::bind_operands(bool shares_moved, std::span<Instance* const> arrays) {
   const BoundOperand::Setting setting{worker_.team, partition_, boxes_, is_bound_, shares_moved};
   for (std::uint32_t i : moved_)
-    if (!arrays[i]->dense && arrays[i]->sparse) {
+    if (tables_->bind(i, *arrays[i])) {
+      start_afresh(operands_[i]);
+    } else if (!arrays[i]->dense && arrays[i]->sparse) {
       expanded_.erase(i);
       expanded_.try_emplace(i, sweep_.operands[i], indices_[i], *arrays[i]);
     }
   for (std::uint32_t i : moved_)
     if (const plan::Operand& table = sweep_.operands[i]; !table.picked_by.empty()) {
       picked_.erase(i);
-      picked_.try_emplace(i, int(table.anywhere.size()), indices_[i], arrays[i]->region, boxes_);
+      picked_.try_emplace(i, table, indices_[i], arrays[i]->region, region_, boxes_);
     }
   std::erase_if(moved_, [&](std::uint32_t i) { return !is_dense(i, arrays); });
   for (std::uint32_t i : moved_) {
+    if (!sweep_.operands[i].anywhere.empty())
+      worker_.instances.check_table(*arrays[i], sweep_.operands[i]);
     const bool is_produced = producer_of(i).has_value();
     TESSEL_CHECK(!(sweep_.operands[i].writes || is_produced || skew_of(i).on_ghosts) ||
                      arrays[i]->layout == layout_,
@@ -293,6 +298,7 @@ void Binding::open(std::span<Instance* const> arrays) {
       if (is_dense(i, arrays))
         share.views[i].origin = operands_[i].origin(share.tile - first_tile, *arrays[i]->dense);
   if (!picked_.empty()) pick_rows(arrays);
+  if (!tables_->empty()) tables_->open(arrays, views_);
 }
 
 void Binding::expand(Workspace& workspace, TileId tile, std::uint32_t stage,

@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "data/dense/blocks.h"
 #include "runtime/expansion.h"
+#include "runtime/large_tables.h"
 #include "runtime/operand.h"
 #include "runtime/picked_rows.h"
 #include "runtime/worker.h"
@@ -62,9 +63,12 @@ class Binding {
   std::int64_t slabs() const { return slabs_; }
   std::int64_t elements() const { return elements_; }
   std::int64_t largest_block() const { return largest_block_; }
-  bool fetches() const { return !fetched_.empty() || expands() || !picked_.empty(); }
+  LargeTables& tables() const { return *tables_; }
+  bool fetches() const {
+    return !fetched_.empty() || expands() || !picked_.empty() || !tables_->empty();
+  }
   std::size_t copied_bytes() const {
-    std::size_t bytes = 0;
+    std::size_t bytes = tables_->copied_bytes();
     for (const BoundOperand& operand : operands_) bytes += operand.copied_bytes();
     for (const auto& [table, rows] : picked_) bytes += rows.copied_bytes();
     return bytes;
@@ -81,9 +85,10 @@ class Binding {
   plan::ArrayId name_of(std::uint32_t operand) const {
     return sweep_.operands[operand].access.array;
   }
-  /// Whether the operand is used, and is neither expanded nor picked.
+  /// Whether the operand is used, and is not expanded, picked or a large table.
   bool is_dense(std::uint32_t operand, std::span<Instance* const> arrays) const {
     return arrays[operand]->dense && sweep_.operands[operand].picked_by.empty() &&
+           !tables_->has(operand) &&
            (sweep_.operands[operand].reads || sweep_.operands[operand].writes);
   }
   bool slide(std::uint32_t operand, const dense::Affine& indices, const Instance& array);
@@ -117,7 +122,8 @@ class Binding {
   std::int64_t slabs_ = 0, elements_ = 0, largest_block_ = 0;
   std::vector<BoundOperand> operands_;
   std::map<std::uint32_t, Expansion> expanded_;  // These take the place of some,
-  std::map<std::uint32_t, PickedRows> picked_;   // and so do these.
+  std::map<std::uint32_t, PickedRows> picked_;   // and so do these,
+  std::unique_ptr<LargeTables> tables_;          // and these.
   std::vector<std::uint32_t> moved_, with_ghosts_, fetched_, written_,
       awaited_;  // Numbers of operands.
 };

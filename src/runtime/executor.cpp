@@ -376,14 +376,6 @@ void Executor::execute(const plan::Sweep& sweep) {
     if (!kept) kept = std::make_unique<LineSweeper>(worker_, sweep, *lines);
     return kept->run();
   }
-  if (sweep.fetching) {
-    std::unique_ptr<FetchingSweeper>& kept = kept_[current_].fetching_sweeper;
-    if (!kept) kept = std::make_unique<FetchingSweeper>(worker_, sweep);
-    const bool is_done = kept->run();
-    worker_.frame.set(sweep.fetching->done, is_done);
-    if (is_done && sweep.listed) check_listed_sweep(worker_, *sweep.listed);
-    return;
-  }
   std::unique_ptr<Sweeper>& sweeper = kept_[current_].sweeper;
   if (!sweeper) sweeper = std::make_unique<Sweeper>(worker_, sweep);
   if (!sweep.replayed.empty() && std::ranges::count(lagging_, sweeper.get()) == 0)
@@ -520,11 +512,6 @@ void Executor::execute(const plan::Fourier& transform) {
   std::unique_ptr<FourierStep>& step = kept_[current_].fourier;
   if (!step) step = std::make_unique<FourierStep>(worker_, transform);
   step->run();
-}
-
-void Executor::execute(const plan::Gather& gather) {
-  if (instances_[gather.source].is_sparse()) return gather_sparse(worker_, gather);
-  run_indirect(kept_[current_].gather, gather.source, gather.positions, gather.target);
 }
 
 void Executor::execute(const plan::Scatter& scatter) {

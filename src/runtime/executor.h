@@ -8,7 +8,6 @@
 #include "data/dense/indirect.h"
 #include "runtime/bands.h"
 #include "runtime/effort.h"
-#include "runtime/fetching_sweeper.h"
 #include "runtime/fourier_step.h"
 #include "runtime/line_sweeper.h"
 #include "runtime/meter.h"
@@ -33,7 +32,6 @@ class Executor {
   struct Kept {
     kernel::ScalarKernel scalars = nullptr;
     std::unique_ptr<Sweeper> sweeper;
-    std::unique_ptr<FetchingSweeper> fetching_sweeper;
     std::unique_ptr<LineSweeper> line_sweeper;
     std::unique_ptr<BandLoop> band_loop;
     std::unique_ptr<Traverser> traverser;
@@ -41,7 +39,6 @@ class Executor {
     std::unique_ptr<RecurrenceStep> recurrence;
     KeptList list;
     std::unique_ptr<FourierStep> fourier;
-    std::unique_ptr<dense::Gather> gather;
     std::unique_ptr<dense::Scatter> scatter;
     std::unique_ptr<dense::ScatterAdd> scatter_add;
     OverdueWatch overdue;
@@ -73,7 +70,6 @@ class Executor {
   void execute(const plan::Round& round);
   void execute(const plan::Deliver& deliver);
   void execute(const plan::Fourier& transform);
-  void execute(const plan::Gather& gather);
   void execute(const plan::Scatter& scatter);
   void execute(const plan::Multiply& multiply);
   void execute(const plan::Print& print);

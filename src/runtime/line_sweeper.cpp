@@ -150,11 +150,22 @@ LineSweeper::LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::L
   }
 }
 
+void LineSweeper::run_on(Sweeper& sweeper, const std::function<void(const Binding&)>& work) {
+  sweeper.run_instead([&](const Binding& binding) {
+    // The trial of a search folds each line into a state that nobody reads.
+    if (binding.tables().is_searching())
+      binding.tables().search(0, [&](bool) {
+        run_pass(binding, [&](const Binding::Share&) { return Pass{fold_, lines_.kept}; });
+      });
+    work(binding);
+  });
+}
+
 void LineSweeper::run() {
   if (scan_) {
-    with_elements_.run_instead([this](const Binding& binding) { scan(binding); });
+    run_on(with_elements_, [this](const Binding& binding) { scan(binding); });
   } else if (prefers_results()) {
-    elsewhere_.run_instead([this](const Binding& binding) {
+    run_on(elsewhere_, [this](const Binding& binding) {
       ByMember<dense::Array*> targets{};
       for (std::size_t m = 0; m < members_.size(); ++m) {
         targets[m] = &worker_.instances.for_writing(members_[m].lines.target);
@@ -170,7 +181,7 @@ void LineSweeper::run() {
       for (std::size_t m = 0; m < members_.size(); ++m) targets[m]->mark_written();
     });
   } else {
-    with_elements_.run_instead([this](const Binding& binding) {
+    run_on(with_elements_, [this](const Binding& binding) {
       begin_states(binding);
       run_pass(binding, [&](const Binding::Share& share) {
         return Pass{fold_, lines_.kept, states_of(share.tile)};
@@ -420,7 +431,7 @@ void LineSweeper::run_inners(Workspace& workspace, const Binding& binding, const
     kernel::Block own = block;
     own.states = &view;
     operation.identity(states.data(), keys.size());
-    inner.fold(&workspace.context, &own);
+    binding.tables().form_of(inner.fold)(&workspace.context, &own);
     operation.finalize(states.data(), column.data(), keys.size());
     if (workspace.trap.check != 0) catch_trap(workspace, binding, inner.lines, own);
     workspace.columns.push_back(column.data());
@@ -452,7 +463,8 @@ void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
     if (binding.expands()) binding.expand(workspace, share.tile, 0, block);
     if (!inners_.empty()) run_inners(workspace, binding, box, block);
     const bool inner_failed = workspace.first_trap && workspace.first_trap.stage < kOuterOrder;
-    workspace.run(inner_failed, [&] { pass.kernel(&workspace.context, &block); });
+    workspace.run(inner_failed,
+                  [&] { binding.tables().form_of(pass.kernel)(&workspace.context, &block); });
     has_failed |= inner_failed || workspace.trap.check != 0;
     if (workspace.trap.check != 0) catch_trap(workspace, binding, lines_, block);
   }
@@ -480,7 +492,8 @@ void LineSweeper::catch_trap(Workspace& workspace, const Binding& binding, const
   Trap trap{worker_.progress.moment, order + 1, std::exchange(workspace.trap, {})};
   std::ranges::copy(block.low, trap.details.position);
   if (trap.details.check == kernel::kSomeInputFailed) {
-    worker_.kernels.block_kernel (*lines.check)(&workspace.context, &block);
+    binding.tables().form_of(worker_.kernels.block_kernel(*lines.check))(&workspace.context,
+                                                                         &block);
     trap = {worker_.progress.moment, order, std::exchange(workspace.trap, {}), binding.region()};
   }
   workspace.first_trap.keep_first(trap);

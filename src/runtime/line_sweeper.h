@@ -98,6 +98,7 @@ class LineSweeper {
   void scan(const Binding& binding);
   bool are_lines_fewer_bytes(const Binding& binding) const;
   void fold_carries(const Binding& binding, const Binding::Share& share, reductions::Runs& runs);
+  void run_on(Sweeper& sweeper, const std::function<void(const Binding&)>& work);
   void run_pass(const Binding& binding, const PassFor& pass_for);
   void run_lines(Workspace& workspace, const Binding& binding, const Binding::Share& share,
                  const Pass& pass, const dense::Box& lines) const;

@@ -11,12 +11,12 @@ namespace tessel::runtime {
 namespace {
 
 /// In the order of plan::Step::action.
-constexpr const char* kKinds[] = {
-    "scalars", "jump",     "call",     "return",   "saving",  "declare",  "release",
-    "alias",   "swap",     "settle",   "prepare",  "sweep",   "halo",     "round",
-    "deliver", "fft",      "renumber", "gather",   "scatter", "multiply", "print",
-    "fail",    "measure",  "text",     "read",     "write",   "test",     "test",
-    "list",    "assemble", "clear",    "traverse", "join",    "each",     "loop"};
+constexpr const char* kKinds[] = {"scalars",  "jump",  "call",    "return",  "saving",   "declare",
+                                  "release",  "alias", "swap",    "settle",  "prepare",  "sweep",
+                                  "halo",     "round", "deliver", "fft",     "renumber", "scatter",
+                                  "multiply", "print", "fail",    "measure", "text",     "read",
+                                  "write",    "test",  "test",    "list",    "assemble", "clear",
+                                  "traverse", "join",  "each",    "loop"};
 static_assert(std::size(kKinds) == std::variant_size_v<decltype(plan::Step::action)>);
 
 bool reads_a_file(const plan::Step& step) {

@@ -5,6 +5,8 @@
 
 #include "base/errors.h"
 #include "comm/collectives/setup.h"
+#include "runtime/access.h"
+#include "runtime/table_reach.h"
 
 namespace tessel::runtime {
 namespace {
@@ -43,12 +45,17 @@ std::int64_t span_of(const Box& box, const dense::Patch& patch) {
 
 }  // namespace
 
-PickedRows::PickedRows(int picked_rank, const dense::Affine& indices, const dense::Region& table,
+PickedRows::PickedRows(const plan::Operand& operand, const dense::Affine& indices,
+                       const dense::Region& table, const dense::Region& swept,
                        std::span<const Box> shares)
-    : picked_rank_(picked_rank), cells_(indices), readers_(shares.size()) {
+    : picked_rank_(int(operand.anywhere.size())),
+      name_(operand.name),
+      cells_(indices),
+      whole_(swept.box()),
+      readers_(shares.size()) {
   for (int a = 0; a < table.rank; ++a) {
     const kernel::Range& range = table.ranges[a];
-    cells_.base[a] = a < picked_rank ? 0 : (indices.base[a] - range.first) / range.stride;
+    cells_.base[a] = a < picked_rank_ ? 0 : (indices.base[a] - range.first) / range.stride;
     for (std::int64_t& slope : cells_.slope[a]) slope /= range.stride;
   }
   for (std::size_t i = 0; i < shares.size(); ++i) readers_[i].share = shares[i];
@@ -153,10 +160,60 @@ std::vector<std::int64_t> PickedRows::number_rows(Reader& reader, const dense::T
   return fetched;
 }
 
+/// It is if the table lasts while the picks move, or if it is local and many of the picks are not.
+bool PickedRows::is_copy_better(collectives::Team& team, const dense::Array& table) const {
+  const double bytes = double(table.region().size()) * double(table.element_bytes());
+  if (whole_.empty() || bytes == 0 || table.layout().is_replicated() || team.tiles() == 1 ||
+      !is_lasting_copy_cheap(team, bytes))
+    return false;
+  if (table.version() != 0 && table.version() == fetched_version_) return true;
+  if (!are_copies_local(team)) return false;
+
+  constexpr std::size_t kSamples = 256;
+  const Box rows = rows_of(table);
+  std::array<double, 2> counts{};
+  auto& [foreign, all] = counts;
+  for (std::size_t i = 0; i < readers_.size(); ++i) {
+    Box own = home_of(table, i).box;
+    own.rank = picked_rank_;
+    for (const Picks& picks : readers_[i].picks) {
+      const std::size_t step = picks.positions.size() / kSamples | 1U;
+      for (std::size_t k = 0; k < picks.positions.size(); k += step)
+        if (picks.positions[k] >= 0 && !own.contains(rows.position_at(picks.positions[k])))
+          foreign += double(step);
+      all += double(picks.positions.size());
+    }
+  }
+  collectives::combine_each(team, std::span<double>(counts), std::plus());
+  // To plan and fetch a row costs about as much as to copy it, and this much more.
+  constexpr double kBytesLikeOnePick = 64;
+  return 4 * foreign > all &&
+         bytes <= foreign * (kBytesLikeOnePick + 2 * bytes / double(rows.size()));
+}
+
+/// The row before the first has the border's value, and stands in for one that a check has refused.
+void PickedRows::lead_into_copy(collectives::Team& team, const dense::Array& table) {
+  seal_of_rows_.open();
+  fetch_.reset();
+  Box box = cells_.image(whole_);
+  for (int a = 0; a < picked_rank_; ++a) box.high[a] = table.region().ranges[a].count;
+  const std::int64_t count = rows_of(table).size(), row = box.size() / count;
+  if (!copy_) copy_.emplace(team, table, box, name_, row);
+  for (Reader& reader : readers_)
+    for (Picks& picks : reader.picks) {
+      picks.in_buffer.clear();
+      picks.distances.resize(picks.positions.size());
+      std::ranges::transform(picks.positions, picks.distances.begin(), [&](std::int64_t position) {
+        return std::uint64_t(position) < std::uint64_t(count) ? position * row : -row;
+      });
+    }
+}
+
 void PickedRows::inspect(collectives::Team& team, const dense::Array& table) {
   const dense::Layout& layout = table.layout();
   const Box rows = rows_of(table), whole_row = moved_to(table.region().box(), {}, picked_rank_);
   seal_of_rows_.open();
+  copy_.reset();
   travel_whole_ = true;
   for (int a = picked_rank_; a < whole_row.rank; ++a)
     travel_whole_ &=
@@ -200,13 +257,19 @@ void PickedRows::inspect(collectives::Team& team, const dense::Array& table) {
 
 void PickedRows::plan(collectives::Team& team, const dense::Array& table,
                       std::span<const Picker> pickers) {
-  if (have_moved(team, pickers)) inspect(team, table);
+  if (have_moved(team, pickers)) {
+    if (is_copy_better(team, table))
+      lead_into_copy(team, table);
+    else
+      inspect(team, table);
+  }
+  if (copy_) copy_->refresh(table);
 }
 
 void PickedRows::start(const dense::Array& table) {
   is_fetching_ =
       std::exchange(fetched_version_, table.version()) != table.version() || table.version() == 0;
-  if (!is_fetching_) return;
+  if (!is_fetching_ || copy_) return;
   seal_of_rows_.open();
   start_fetch(fetch_.value(), table);
 }
@@ -235,6 +298,7 @@ void PickedRows::aim(Reader& reader, const dense::Tile& home) {
 }
 
 void PickedRows::finish(const dense::Array& table) {
+  if (copy_) return note_uses();
   if (is_fetching_) fetch_.value().finish();
   const auto bytes = std::int64_t(table.element_bytes());
   const Bytes border =
@@ -269,6 +333,7 @@ void PickedRows::note_uses() {
   seal_of_picks_.use("a list of the rows that a statement looks up", [this](Flat& flat) {
     for (const Reader& reader : readers_) flat(reader.picks);
   });
+  if (copy_) return;
   seal_of_rows_.use("a copy of some rows of an array", [this](Flat& flat) {
     for (const Reader& reader : readers_) {
       if (reader.share.empty()) continue;
@@ -280,6 +345,7 @@ void PickedRows::note_uses() {
 }
 
 kernel::View PickedRows::view_of_table(std::size_t i) const {
+  if (copy_) return view_of(copy_->patch(), cells_);
   const Reader& reader = readers_[i];
   dense::Patch row = reader.steps;
   row.origin += std::uintptr_t(reader.origin);
@@ -303,7 +369,7 @@ kernel::View PickedRows::view_of_distances(std::size_t i, std::size_t picker) co
 }
 
 std::size_t PickedRows::copied_bytes() const {
-  std::size_t bytes = 0;
+  std::size_t bytes = copy_ ? copy_->bytes() : 0;
   for (const Reader& reader : readers_) bytes += reader.buffer.size();
   return bytes;
 }

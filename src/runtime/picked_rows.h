@@ -8,6 +8,7 @@
 //   positions    7   8  90   8          the tile owns rows 0 to 49
 //   distances    7r  8r  b   8r         r: the step between its rows; b: from there to the buffer
 //
+// But if a machine's shared copy of the table costs less, the distances lead into that.
 // See journal/fetching-only-the-rows-read.md.
 #pragma once
 
@@ -15,8 +16,10 @@
 #include <span>
 #include <vector>
 
+#include "compiler/plan/sweep.h"
 #include "data/dense/affine.h"
 #include "data/dense/roots.h"
+#include "data/dense/shared_copy.h"
 
 namespace tessel::runtime {
 
@@ -29,10 +32,10 @@ struct Picker {
 
 class PickedRows {
  public:
-  /// The table's first `picked_rank` dimensions are those of its rows. `indices` says where the
-  /// sweep reads along the others, and `shares` what each of this worker's tiles runs.
-  PickedRows(int picked_rank, const dense::Affine& indices, const dense::Region& table,
-             std::span<const dense::Box> shares);
+  /// The operand's `anywhere` dimensions are those of the table's rows. `indices` says where the
+  /// sweep reads along the others, and `shares` what each of this worker's tiles runs of it.
+  PickedRows(const plan::Operand& operand, const dense::Affine& indices, const dense::Region& table,
+             const dense::Region& swept, std::span<const dense::Box> shares);
 
   // These three come before each sweep, and are collective. They plan again only if some position
   // has changed, and send only if that or the table has. Its layout and format are always the same.
@@ -69,6 +72,8 @@ class PickedRows {
   };
 
   bool have_moved(collectives::Team& team, std::span<const Picker> pickers);
+  bool is_copy_better(collectives::Team& team, const dense::Array& table) const;
+  void lead_into_copy(collectives::Team& team, const dense::Array& table);
   void inspect(collectives::Team& team, const dense::Array& table);
   std::vector<std::int64_t> number_rows(Reader& reader, const dense::Tile& home,
                                         const dense::Array& table) const;
@@ -77,11 +82,14 @@ class PickedRows {
   dense::Box rows_of(const dense::Array& table) const;
 
   int picked_rank_;
+  std::string name_;
   dense::Affine cells_;
+  dense::Box whole_;  // Of the sweep.
   std::vector<Reader> readers_;
   std::vector<std::pair<std::uint64_t, dense::Affine>> seen_;  // The pickers' versions and indices.
   bool travel_whole_ = false;  // A row is one leaf of the plan, and not a leaf for each element.
   std::optional<scatter::Fetch> fetch_;
+  std::optional<dense::SharedCopy> copy_;  // In its place.
   std::uint64_t fetched_version_ = 0;
   bool is_fetching_ = false;
   DerivedSeal seal_of_picks_, seal_of_rows_;

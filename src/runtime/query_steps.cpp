@@ -151,10 +151,4 @@ void check_listed_sweep(Worker& worker, const plan::Listed& listed) {
   worker.traps.report(trap);
 }
 
-void gather_sparse(Worker& worker, const plan::Gather& gather) {
-  Instances& instances = worker.instances;
-  sparse::gather(worker.team, instances[gather.source].sparse->sorted(worker.team),
-                 instances.for_reading(gather.positions), instances.for_writing(gather.target));
-}
-
 }  // namespace tessel::runtime

@@ -1,4 +1,4 @@
-// The steps of queries, and gathers from arrays that are stored sparsely.
+// The steps of queries.
 #pragma once
 
 #include "data/dense/affine.h"
@@ -30,7 +30,5 @@ void run_step(Worker& worker, const plan::Clear& clear);
 
 /// After a sweep over a list: reports any trap now, while its entry's indices are still known.
 void check_listed_sweep(Worker& worker, const plan::Listed& listed);
-
-void gather_sparse(Worker& worker, const plan::Gather& gather);
 
 }  // namespace tessel::runtime

@@ -171,15 +171,11 @@ bool Replay::can_lag_past(const plan::Sweep& other) const {
         },
         [](const auto&) { return false; });
   };
-  return !other.fetching && !other.listed &&
-         std::ranges::all_of(other.operands,
-                             [&](const plan::Operand& operand) {
-                               return operand.writes ? may_change(operand.access.array)
-                                                     : may_read(operand.access.array);
-                             }) &&
-         std::ranges::all_of(other.stages, [&](const plan::Stage& stage) {
-           return std::ranges::all_of(stage.actions, is_harmless);
-         });
+  return !other.listed && std::ranges::all_of(other.operands, [&](const plan::Operand& operand) {
+    return operand.writes ? may_change(operand.access.array) : may_read(operand.access.array);
+  }) && std::ranges::all_of(other.stages, [&](const plan::Stage& stage) {
+    return std::ranges::all_of(stage.actions, is_harmless);
+  });
 }
 
 /// A halo comes from the shells, and whoever saves at an Iteration catches up first.

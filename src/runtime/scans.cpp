@@ -56,7 +56,7 @@ void LineSweeper::scan(const Binding& binding) {
     operation_.identity(states.data(), offsets.size());
   }
   if (are_lines_fewer_bytes(binding)) {
-    elsewhere_.run_instead([&](const Binding& whole_lines) {
+    run_on(elsewhere_, [&](const Binding& whole_lines) {
       for (const Binding::Share& share : whole_lines.shares())
         fold_carries(whole_lines, share, runs_of(share));
     });

@@ -34,8 +34,7 @@ void decline(const kernel::Context*, kernel::Taker*, std::int64_t) {}
 
 }  // namespace
 
-Stages::Stages(Worker& worker, const plan::Sweep& sweep, BlockChooser chooser)
-    : worker_(worker), sweep_(sweep), chooser_(std::move(chooser)) {
+Stages::Stages(Worker& worker, const plan::Sweep& sweep) : worker_(worker), sweep_(sweep) {
   for (const plan::Stage& planned : sweep.stages) {
     Stage stage{.skew = planned.skew,
                 .follows_blocks = planned.skew == plan::Skew{},
@@ -91,7 +90,8 @@ std::size_t Stages::threads_for(const Binding& binding) const {
 }
 
 bool Stages::can_slide(const Binding& binding) const {
-  return !chooser_ && !binding.expands() && binding.shares().size() >= threads_for(binding);
+  return !binding.tables().is_searching() && !binding.expands() &&
+         binding.shares().size() >= threads_for(binding);
 }
 
 Slider& Stages::slider_of(const Workspace& workspace) const {
@@ -116,8 +116,12 @@ void Stages::run(const Binding& binding, const AfterBlock& after_block, const Sl
   workspaces_used_ = threads_for(binding);
   for (std::size_t i = 0; i < workspaces_used_; ++i) lay_out(worker_.workspaces[i], binding);
   if (appender_ && appender_->is_hopeless()) return;
-  if (appender_ && appender_->support()) return run_supported(binding);
-  if (workspaces_used_ == 1) {
+  if (binding.tables().is_searching()) {
+    for (const Stage& stage : stages_)
+      if (stage.runs) search_and_run(binding, stage);
+  } else if (appender_ && appender_->support()) {
+    run_supported(binding);
+  } else if (workspaces_used_ == 1) {
     run_alone(binding, stages_, after_block);
   } else if (binding.shares().size() >= workspaces_used_ || in_any_order(stages_)) {
     run_together(binding, stages_);
@@ -322,11 +326,8 @@ void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
     }
     for (std::size_t i = 0; i < pass.size(); ++i) {
       if (!pass[i].runs) continue;
-      const auto run = [&] { run_actions(workspace, binding, pass[i], share.tile, number, block); };
-      if (chooser_)
-        chooser_(workspace, share.tile, number, run);
-      else if (pass[i].follows_blocks)
-        run();
+      if (pass[i].follows_blocks)
+        run_actions(workspace, binding, pass[i], share.tile, number, block);
       else if (skew_block(block, share.blocks.box(), pass[i].skew.ahead, workspace.boxes[i], moved))
         run_actions(workspace, binding, pass[i], share.tile, number, moved);
     }
@@ -340,6 +341,7 @@ void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
 void Stages::finish_seams(const Binding& binding, std::uint32_t number) {
   const Stage& stage = stages_[number];
   if (!stage.skew.has_seam()) return;
+  if (binding.tables().is_searching()) search_seams(binding, stage);
   Workspace& workspace = worker_.workspaces.front();
   for (const Binding::Share& share : binding.shares()) {
     const Box done = box_for(stage, binding, share);
@@ -397,6 +399,7 @@ void Stages::find_takers(Workspace& workspace, const Stage& stage, TileId tile,
 
 void Stages::run_actions(Workspace& workspace, const Binding& binding, const Stage& stage,
                          TileId tile, std::int64_t number, kernel::Block& block) const {
+  if (trial_ != Trial::none) return try_actions(workspace, binding, stage, tile, number, block);
   if (binding.expands()) binding.expand(workspace, tile, &stage - stages_.data(), block);
   const auto stage_number = std::uint32_t(&stage - stages_.data());
   Windows* const windows =
@@ -412,7 +415,7 @@ void Stages::run_actions(Workspace& workspace, const Binding& binding, const Sta
         windows->run(action.kernel, workspace.context, stage_number, block,
                      bounds_of(block, sweep_.rank));
       else if (action.kernel)
-        action.kernel(&workspace.context, &block);
+        binding.tables().form_of(action.kernel)(&workspace.context, &block);
       else
         run_action(workspace, action, tile, number, block);
     });

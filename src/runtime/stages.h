@@ -19,16 +19,11 @@ namespace tessel::runtime {
 /// single thread starts at whichever end of the arrays is still in cache.
 class Stages {
  public:
-  /// Is given each block in turn, on the thread whose it is, and says by calling `run` that it is
-  /// wanted. Only for a sweep that does nothing but store.
-  using BlockChooser = std::function<void(Workspace&, TileId tile, std::int64_t number,
-                                          const std::function<void()>& run)>;
-
   /// Is told how many of a share's blocks have been run, if one thread takes them all. It then
   /// takes them in order.
   using AfterBlock = std::function<void(const Binding::Share&, std::int64_t blocks)>;
 
-  Stages(Worker& worker, const plan::Sweep& sweep, BlockChooser chooser = {});
+  Stages(Worker& worker, const plan::Sweep& sweep);
 
   void run(const Binding& binding, const AfterBlock& after_block = {},
            const Slide* slide = nullptr);
@@ -103,6 +98,15 @@ class Stages {
                   const kernel::Block& block) const;
   void catch_trap(Workspace& workspace, const Binding& binding, const Action& action,
                   const kernel::Block& block) const;
+  // For a binding that searches its tables (large_tables.h). Defined in stages_in_search.cpp.
+  void search_and_run(const Binding& binding, const Stage& stage);
+  void search_seams(const Binding& binding, const Stage& stage);
+  bool is_repeatable(const Stage& stage) const;
+  /// In place of `run_actions`, during a trial.
+  void try_actions(Workspace& workspace, const Binding& binding, const Stage& stage, TileId tile,
+                   std::int64_t number, kernel::Block block) const;
+  void divert_stores(Workspace& workspace, std::uint32_t stage, kernel::Block& block) const;
+
   /// All that the stage runs on during the pass.
   static dense::Box box_for(const Stage& stage, const Binding& binding,
                             const Binding::Share& share);
@@ -112,12 +116,18 @@ class Stages {
 
   Worker& worker_;
   const plan::Sweep& sweep_;
-  BlockChooser chooser_;
   std::vector<Stage> stages_;
   std::optional<plan::Offsets> lead_;  // How far ahead the stage on ghosts runs, if there is one.
   std::vector<Action> actions_;
   std::vector<InLanes> in_lanes_;
   std::unique_ptr<Appender> appender_;
+  enum class Trial { none, dry, in_earnest };
+  /// How far a slab has come in a search, in rising order.
+  enum class Outcome : char { missed, complete, done };
+  Trial trial_ = Trial::none;
+  mutable std::vector<Outcome> outcomes_;  // By thread, of the slab in hand.
+  /// Whether each block has missed nothing, by this worker's tiles. Empty for other boxes.
+  mutable std::vector<std::vector<char>> are_complete_;
   const Slide* slide_ = nullptr;                  // During a pass.
   std::vector<std::unique_ptr<Slider>> sliders_;  // By thread.
   std::size_t slab_state_bytes_ = 0;

@@ -2,6 +2,7 @@
 
 #include "base/thresholds.h"
 #include "compiler/plan/sparseness.h"
+#include "runtime/table_reach.h"
 
 namespace tessel::runtime {
 namespace {
@@ -10,8 +11,8 @@ constexpr std::size_t kMostBindings = 32;
 
 }  // namespace
 
-Sweeper::Sweeper(Worker& worker, const plan::Sweep& sweep, Stages::BlockChooser chooser)
-    : worker_(worker), sweep_(sweep), stages_(worker, sweep, std::move(chooser)) {
+Sweeper::Sweeper(Worker& worker, const plan::Sweep& sweep)
+    : worker_(worker), sweep_(sweep), stages_(worker, sweep) {
   const auto add_slot = [&](const plan::Integer& integer) {
     if (integer.slot && std::ranges::count(slots_, *integer.slot) == 0)
       slots_.push_back(*integer.slot);
@@ -35,7 +36,7 @@ Sweeper::Sweeper(Worker& worker, const plan::Sweep& sweep, Stages::BlockChooser 
 void Sweeper::run(const std::function<void()>& meanwhile) {
   const auto run_stages = [&](const Binding& binding) {
     Stages::AfterBlock send;
-    if (meanwhile && early_halos_.begin(binding, arrays_))
+    if (meanwhile && !binding.tables().is_searching() && early_halos_.begin(binding, arrays_))
       send = [&](const Binding::Share& share, std::int64_t blocks) {
         early_halos_.advance(binding, share, blocks);
       };
@@ -66,10 +67,11 @@ void Sweeper::run_instead(const std::function<void(const Binding&)>& work,
     binding.close(stage, arrays_);
   }
   stages_.end();
+  binding.tables().close();
   if (sweep_.can_fail) worker_.traps.suspect();
 
   // A fetch's messages can be as large as its array, and many sweeps run only once.
-  if (!has_run_ && binding.fetches()) bindings_.clear();
+  if (!has_run_ && binding.fetches() && binding.tables().empty()) bindings_.clear();
   has_run_ = true;
 }
 
@@ -99,8 +101,8 @@ void Sweeper::find_arrays() {
         arrays_[i]->layout = worker_.instances.registry().layout_of(arrays_[i]->region);
       continue;
     }
-    if (i < sweep_.operands.size() && !sweep_.operands[i].anywhere.empty() &&
-        sweep_.operands[i].picked_by.empty())
+    if (is_searched_sparsely(worker_, sweep_, i, *arrays_[i])) continue;
+    if (i < sweep_.operands.size() && sweep_.operands[i].packed)
       worker_.instances.check_table(*arrays_[i], sweep_.operands[i]);
     if (arrays_[i]->dense || !arrays_[i]->sparse || !is_better_expanded(i))
       worker_.instances.dense(*arrays_[i]);

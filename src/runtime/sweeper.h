@@ -15,7 +15,7 @@ namespace tessel::runtime {
 /// multigrid cycle, so a run usually allocates nothing and plans nothing.
 class Sweeper {
  public:
-  Sweeper(Worker& worker, const plan::Sweep& sweep, Stages::BlockChooser chooser = {});
+  Sweeper(Worker& worker, const plan::Sweep& sweep);
 
   /// If its last stages store nothing, it calls `meanwhile` before it waits for their seams' halos.
   /// Only a sweep that is a whole step has a `meanwhile`, and only that sends halos early.

@@ -11,6 +11,8 @@ import pytest
 from support import events_in
 
 VECTOR = 8 * 200_000
+# The workers of one machine would share one copy, and send nothing.
+APART = ["-n", 4, "--simulate-machines", 4, "--checkpoint", "off"]
 
 ROWS = """
 param n = 200000
@@ -68,7 +70,7 @@ def program(tessel, step):
 @pytest.mark.parametrize("step", STEPS.values(), ids=STEPS)
 def test_only_what_is_read_travels(tessel, step):
     command = ["run", program(tessel, step), "--tiles", 8]
-    printed = tessel(*command, "-n", 4, "--threads", 2, "--events", "events").stdout
+    printed = tessel(*command, *APART, "--threads", 2, "--events", "events").stdout
     assert events_in(tessel.directory / "events", "finished")[-1]["max_received_bytes"] < VECTOR / 2
     assert printed == tessel(*command, "-n", 1).stdout
 
@@ -81,7 +83,7 @@ def test_a_loop_that_calls_c_fetches_and_gives_it_only_true_values(tessel):
     step = "[i in R] { var s = 0.0; for e in start[i]..start[i + 1] { s += inverse(x[column[e]]) }; y = s }"
     text = f'extern fn inverse(x: f64) -> f64 from "{library}"' + ROWS.replace("STEP", step)
     command = ["run", tessel.write(text), "--tiles", 4]
-    printed = tessel(*command, "-n", 4, "--events", "events").stdout
+    printed = tessel(*command, *APART, "--events", "events").stdout
     assert events_in(tessel.directory / "events", "finished")[-1]["max_received_bytes"] < VECTOR / 2
     assert printed == tessel(*command, "-n", 1).stdout
 
@@ -128,7 +130,7 @@ def test_no_loop_that_needs_little_takes_a_whole_copy(tessel, step):
                                   "[i in R] y = max[a in 0..2](sum[b in 0..20](row((i + a + b) % n)))"],
                          ids=["very long chain", "band", "nested reduction"])
 def test_not_even_these_take_a_whole_copy(tessel, step):
-    tessel("run", program(tessel, step), "-n", 4, "--events", "events")
+    tessel("run", program(tessel, step), *APART, "--events", "events")
     assert events_in(tessel.directory / "events", "finished")[-1]["max_received_bytes"] < VECTOR / 2
 
 
@@ -138,7 +140,7 @@ def test_a_call_in_a_reduction_inside_a_reduction_fetches(tessel):
 
 def test_a_very_long_chain_of_reads_ends_on_whole_copies(tessel):
     command = ["run", program(tessel, chain(100_000)), "--tiles", 4]
-    printed = tessel(*command, "-n", 4, "--events", "events").stdout
+    printed = tessel(*command, *APART, "--events", "events").stdout
     assert events_in(tessel.directory / "events", "finished")[-1]["rounds"] < 400
     assert printed == tessel(*command, "-n", 1).stdout
 
@@ -154,7 +156,7 @@ def test_chains_that_keep_changing_cost_little_more_than_a_copy(tessel, chains, 
         fn walk(from: int) -> int {{ var j = from; for link in 0..{links} {{ j = next[(j + link) % n] }}; return j }}
         iterate k in 0..20 {{ [i in 0..{chains}] ends = walk(ends + 100 * k + i) }}
         print sum(ends)"""), "--tiles", 4]
-    printed = tessel(*command, "-n", 4, "--events", "events").stdout
+    printed = tessel(*command, *APART, "--events", "events").stdout
     finished = events_in(tessel.directory / "events", "finished")[-1]
     assert finished["rounds"] < 400 and finished["max_received_bytes"] < 6 * VECTOR
     assert printed == tessel(*command, "-n", 1).stdout
@@ -163,7 +165,7 @@ def test_chains_that_keep_changing_cost_little_more_than_a_copy(tessel, chains, 
 def test_a_loop_that_reads_everything_soon_takes_a_copy(tessel):
     step = "[i in R] { var s = 1.0; for e in 0..(if i % 1000 == 0 then n else 1) { s += x[e] }; y = s }"
     command = ["run", program(tessel, step), "--tiles", 4]
-    printed = tessel(*command, "-n", 4, "--events", "events").stdout
+    printed = tessel(*command, *APART, "--events", "events").stdout
     finished = events_in(tessel.directory / "events", "finished")[-1]
     assert finished["rounds"] < 20 and finished["max_received_bytes"] < 6 * VECTOR
     assert printed == tessel(*command, "-n", 1).stdout
@@ -177,14 +179,14 @@ def test_a_call_that_fetches_does_not_overtake_an_error(tessel, spoil, value):
     step = f"{spoil}\ncolumn[30] = 0\n[i in R where i > 0] y = {value}"
     halvings = "fn halvings(i: int) -> int { var k = column[3 * i]; while k % 2 == 0 { k = k div 2 }; return k }\n"
     text = ROWS.replace("STEP", step).replace("iterate", halvings + "iterate")
-    for options in (["--interpret"], ["-n", 4], ["-n", 1, "--tiles", 4]):
+    for options in (["--interpret"], ["-n", 4], APART, ["-n", 1], ["-n", 1, "--tiles", 4]):
         error = tessel("run", tessel.write(text), *options, status=1, prefix=["prlimit", "--cpu=40"]).stderr
         assert "division by zero" in error and "at index 10" in error.replace("(", "")
 
 
 def test_the_first_failure_is_reported_though_it_waits_for_a_fetch(tessel):
     step = "column[3 * n - 1] = n\ncolumn[300] = -1\n[i in R] y = row(if i == 2 then n - 1 else i)"
-    errors = [tessel("run", program(tessel, step), "--tiles", 4, "-n", processes, status=1).stderr for processes in (1, 4)]
+    errors = [tessel("run", program(tessel, step), "--tiles", 4, *where, status=1).stderr for where in (["-n", 1], ["-n", 4], APART)]
     assert all("200000 is not in 0..200000" in error and "at index 2" in error.replace("(", "") for error in errors)
 
 

@@ -295,7 +295,6 @@ def warnings_of(tessel, body, n):
         ("var p: [0..n * n, 0..12] f64 = 1; for t in 0..50 { p[0, t % 12] = t; total += sum(p * p) }", "whole vectors"),
         ("[(i, j) in Grid] a += b[j, i]", "down the columns"),
         ("[(i, j) in Grid where (i * j) % 7 == 0] a = exp(exp(a) * log(b)) / exp(b) + log(a)", "where the mask is false"),
-        ("[(i, j) in Grid] a = b[(i * j + k) % n, (i + j * k) % n]", "asked for each element"),
         ("var e: [Grid] f64; [(i, j) in [0..n by 3, 0..n]] e = b; a += e", "with zeros"),
         ("for t in 0..n * n { total = sin(total + t) }; a += total", "scalar code"),
     ],

@@ -82,7 +82,7 @@ def test_which_iterations_are_split(tessel, kept, period, is_split):
 
 
 def test_the_splits_do_not_depend_on_whether_fetching_paid(tessel):
-    """One process never fetches, and runs a second version of the statement instead."""
+    """One process reads all in place, and two do not."""
     program = tessel.write("""region R = [0..200000]
         var x, y: [R] f64 = 1
         iterate k in 0..1 {
@@ -92,7 +92,7 @@ def test_the_splits_do_not_depend_on_whether_fetching_paid(tessel):
           }
         }
         print sum(x)""")
-    assert "would cost more than whole copies" in tessel("explain", program).stdout
+    assert "or fetches just what is read" in tessel("explain", program).stdout
     for processes in 1, 2:
         tessel("run", program, "--tiles", 8, "-n", processes, "--job", f"job{processes}", "--save-period", 1, "--events", f"events{processes}")
     one, two = (events_in(tessel.directory / name, "finished")[0]["iterations"] for name in ("events1", "events2"))

@@ -38,16 +38,24 @@ struct Trap {
 /// In place of a check's number, from a kernel that does not stop to find which.
 constexpr int64_t kSomeInputFailed = -1;
 
-/// An array whose elements are fetched as they turn out to be read (plan::Fetching).
+/// An array whose elements are fetched as they turn out to be read (plan::Search).
 struct Fetcher {
   /// The element at a row-major position, or null if it has not come yet.
   const char* (*find)(Fetcher*, int64_t position);
-  int64_t steps[kMaxRank];
-  int64_t trips_after_a_miss;  // For one index, in all its loops.
   int64_t look_ups;
   /// Elements that lie side by side, around one that `find` has given. They need no call.
   int64_t first_at_hand, count_at_hand;
   const char* at_hand;
+};
+
+/// A table whose rows are this long is always searched, so other kernels can count in 32 bits.
+constexpr int32_t kLongestTable = 1 << 30;
+
+/// One thread's part in a plan::Search.
+struct Search {
+  Fetcher* const* fetchers;    // By operand. Null for those whose views show the elements.
+  bool has_missed;             // So some value in hand may be false.
+  int64_t trips_after_a_miss;  // For one call, in all its loops.
 };
 
 struct Memo;
@@ -60,7 +68,7 @@ struct Context {
   volatile int64_t* running_extern;  // As in base/running_externs.h.
   int64_t* row_room;                 // As in rows.h.
   Memo* memo = nullptr;
-  Fetcher* const* fetchers = nullptr;  // For each array of the sweep's plan::Fetching.
+  Search* search = nullptr;  // While a sweep searches.
 };
 
 /// Where an operand's elements lie. The element for position p of the sweep's region is at

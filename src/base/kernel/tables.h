@@ -1,4 +1,4 @@
-// Reading an array at computed subscripts, from a part of it that a tile holds whole.
+// Reading an array at computed subscripts: from a part of it that is at hand, or by a search.
 #pragma once
 
 #include "base/kernel/generated.h"
@@ -17,37 +17,46 @@ inline Table<T> table(const T* first, const View& view) {
   return {first, view.array_step};
 }
 
-template <class Whole>
-inline Whole fetched(const Context* context, int64_t array, int64_t origin) {
-  return {nullptr, context->fetchers[array]->steps, context->fetchers[array], origin};
+/// The same in a kernel of a plan::Search. The view of a table that is searched starts at address
+/// 0.
+template <class T>
+inline Table<T> table(const T* first, const View& view, Fetcher* fetcher) {
+  return {first, view.array_step, fetcher, int64_t(first) / int64_t(sizeof(T))};
 }
 
-/// The checker of one call whose tables are fetched. After a miss the call's result is of no use,
-/// and its failures mean nothing. It goes on for a while only to show what else it will read.
+/// While it lasts, one index runs. Its misses make no later index's values false.
+struct OneIndex {
+  Search& search;
+  const bool had_missed = search.has_missed;
+  ~OneIndex() { search.has_missed = had_missed; }
+};
+
+/// The checker of one formula in such a kernel. After a miss its result is of no use, and its
+/// failures mean nothing. It goes on for a while only to show what else it will read.
 template <class Outer>
 struct Attempt : Checked {
   Outer& outer;
-  bool has_missed = false, is_lost = false;
-  int64_t trips_left;
+  Search& search;
+  bool is_lost = false;
+  int64_t trips_left = search.trips_after_a_miss;
 
-  explicit Attempt(Outer& k)
-      : Checked{k.context}, outer(k), trips_left(k.context->fetchers[0]->trips_after_a_miss) {}
+  explicit Attempt(Outer& k) : Checked{k.context}, outer(k), search(*k.context->search) {}
   bool failed() const { return is_lost || outer.failed(); }
   bool must_stop() {
-    if (has_missed && !is_lost && --trips_left < 0) run_out();
+    if (search.has_missed && !is_lost && --trips_left < 0) run_out();
     return is_lost || outer.must_stop();
   }
   /// False values that keep one call's loop from ending may do so in every call. So each that runs
   /// out halves the allowance of the rest of its pass.
   void run_out() {
     constexpr int64_t kFewestTrips = 256;
-    int64_t& allowance = context->fetchers[0]->trips_after_a_miss;
-    allowance = max(allowance / 2, kFewestTrips);
+    search.trips_after_a_miss = max(search.trips_after_a_miss / 2, kFewestTrips);
     is_lost = true;
   }
   void require(bool holds, int64_t check, int64_t value, int64_t low, int64_t high) {
-    if (has_missed)
-      is_lost |= !holds;
+    if (holds) return;
+    if (search.has_missed)
+      is_lost = true;
     else
       outer.require(holds, check, value, low, high);
   }
@@ -75,25 +84,18 @@ inline bool may_call_out(Checker& k) {
 }
 template <class Outer>
 inline bool may_call_out(Attempt<Outer>& k) {
-  return !k.has_missed && !k.must_stop();
+  return !k.search.has_missed && !k.must_stop();
 }
 
-template <class Outer, class T>
-inline T fetch(Attempt<Outer>& k, Table<T> table, int64_t distance) {
-  if (k.is_lost) return T{};
+template <class Checker, class T>
+inline T fetch(Checker& k, Table<T> table, int64_t distance) {
   Fetcher& fetcher = *table.fetcher;
   const int64_t position = add(table.origin, distance);
   const uint64_t place = uint64_t(position) - uint64_t(fetcher.first_at_hand);
   ++fetcher.look_ups;
   if (place < uint64_t(fetcher.count_at_hand)) return ((const T*)fetcher.at_hand)[place];
-  const char* const found = fetcher.find(&fetcher, position);
-  k.has_missed |= !found;
-  return found ? *(const T*)found : T{};
-}
-/// Code that only tries some trips ahead of their turn is told to take them in earnest.
-template <class Checker, class T>
-inline T fetch(Checker& k, Table<T>, int64_t) {
-  k.require(false, kSomeInputFailed, 0, 0, 0);
+  if (const char* const found = fetcher.find(&fetcher, position)) return *(const T*)found;
+  k.context->search->has_missed = true;
   return T{};
 }
 
@@ -126,9 +128,6 @@ inline T look_up_or(Checker& k, Table<T> table, T otherwise, Integers... offsets
   return is_inside ? found : otherwise;
 }
 
-/// No table that `can_look_up` allows is this long in any dimension.
-constexpr int32_t kLongestTable = 1 << 30;
-
 /// The same for `int(x)` along the last dimension, counted from 0. Every position beyond a table is
 /// alike, so 32 bits will do: a vector holds twice as many, and they need no exact saturation.
 template <class T, Float Real, Integer Bits>
@@ -146,64 +145,13 @@ inline T look_up_at_bits(Table<T> table, T otherwise, Bits bits, int64_t count) 
   return is_inside ? found : otherwise;
 }
 
-template <class T>
-inline T look_up_at_float(Table<T> table, T otherwise, float x, int64_t count) {
-  return look_up_at_bits<T, float>(table, otherwise, bit_cast<int32_t>(x), count);
-}
-template <class T>
-inline T look_up_at_float(Table<T> table, T otherwise, double x, int64_t count) {
-  return look_up_at_bits<T, double>(table, otherwise, bit_cast<int64_t>(x), count);
-}
-
-template <class Region, int kRank>
-inline void estimate_tile(int64_t tiles, const Region& region, double (&extents)[kRank]) {
-  constexpr double kLastIsCutLate = 8;
-  for (int d = 0; d < kRank; ++d) extents[d] = axis(region, d).count;
-  for (int64_t cut = 1; cut < tiles; cut *= 2) {
-    int longest = kRank - 1;
-    for (int d = 0; d < kRank - 1; ++d)
-      if (extents[d] >= 2 &&
-          extents[d] * (longest == kRank - 1 ? kLastIsCutLate : 1) > extents[longest])
-        longest = d;
-    extents[longest] /= 2;
-  }
-}
-
-/// Whether a tile of `sweep` can afford all of `array` that it might read: the whole of the
-/// `anywhere` dimensions, for each of its indices in the `followed` dimensions. Both are sets of
-/// bits. It only estimates the tile, which is safe since either answer gives the same values.
-template <class Sweep, class Array>
-inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, const Array& array,
-                        int64_t anywhere, int64_t always_affordable, bool is_likely_dense) {
-  constexpr int kRank = sizeof sweep / sizeof(Range);
-  constexpr double kMostWaste = 2, kGatherCost = 32, kMostFetched = 4, kLargestShare = 1 << 20,
-                   kLargestDenseShare = 1 << 28;
-  constexpr int kArrayRank = sizeof array / sizeof(Range);
-  double extents[kRank], own[kArrayRank];
-  estimate_tile(tiles, sweep, extents);
-  estimate_tile(tiles, array, own);
-  bool is_others = false;
-  double tile = 1, held = 1, all = 1;
-  for (int d = 0; d < kRank; ++d) {
-    tile *= extents[d];
-    held *= followed >> d & 1 ? extents[d] : 1;
-  }
-  for (int d = 0; d < kArrayRank; ++d) {
-    if (axis(array, d).count >= kLongestTable && anywhere >> d & 1) return false;
-    all *= axis(array, d).count;
-    is_others |= anywhere >> d & 1 && own[d] < axis(array, d).count;
-    held *= anywhere >> d & 1 ? axis(array, d).count : 1;
-  }
-  // That much is there already. At worst it is copied, which costs far less than a gather does.
-  // But lines that run through other tiles must be fetched, so a good part of them must be read.
-  const double own_share =
-      min(all / tiles, is_others && followed != 0
-                           ? kMostFetched * tile
-                           : max(kLargestShare, is_likely_dense * kGatherCost * tile));
-  const double affordable = max(double(always_affordable), kMostWaste * max(tile, own_share));
-  if (is_likely_dense && all > 0 && all / tiles <= kLargestDenseShare) return held <= affordable;
-  // A sparse array becomes dense for this, so the whole of it must be affordable too.
-  return all > 0 && held <= affordable && all <= affordable * tiles;
+template <class Checker, class T, Float Real>
+inline T look_up_at_float(Checker& k, Table<T> table, T otherwise, Real x, int64_t count) {
+  if (table.fetcher) return look_up_or(k, table, otherwise, convert<int64_t>(x), count);
+  if constexpr (sizeof x == 4)
+    return look_up_at_bits<T, float>(table, otherwise, bit_cast<int32_t>(x), count);
+  else
+    return look_up_at_bits<T, double>(table, otherwise, bit_cast<int64_t>(x), count);
 }
 
 }  // namespace tessel::kernel

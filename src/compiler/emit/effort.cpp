@@ -89,7 +89,7 @@ std::optional<plan::Effort> effort_of(Writer& writer, const Statement& statement
     return Found({.index_ns = kMovedElementNs, .arrays = {array}});
   };
   return match(
-      statement.node, of_sweep, [&](const Fetching& s) { return of_sweep(s.sweep); },
+      statement.node, of_sweep,
       [&](const PrivateLoop& s) { return over(s.region, kPrivateTripNs); },
       [&](const Multiply& s) { return reading({writer.program.products[s.product].info.matrix}); },
       [&](const MultiplyMatrices& s) { return moving(s.left); },
@@ -100,7 +100,6 @@ std::optional<plan::Effort> effort_of(Writer& writer, const Statement& statement
         return reading(read);
       },
       [&](const Fourier& s) { return moving(s.source); },
-      [&](const Gather& s) { return moving(s.positions); },
       [&](const Scatter& s) { return moving(s.positions); },
       [&](const Read& s) { return moving(s.array); },
       [&](const Write& s) { return moving(s.array); }, [](const auto&) { return Found(); });

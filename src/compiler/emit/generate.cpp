@@ -218,10 +218,6 @@ class PlanWriter {
     action<plan::Jump>(test).target = here();
     write(branch.otherwise);
     if (skip) action<plan::Jump>(*skip).target = here();
-    // Whether these run depends on the processes and on what they have kept, so a replay may
-    // differ.
-    if (branch.asks == If::Asks::if_fetching_pays)
-      for (plan::Step& step : std::span(plan_.steps.items).subspan(test.value)) step.effort.reset();
   }
 
   void write(const Repeat& loop) {
@@ -302,12 +298,6 @@ class PlanWriter {
   }
 
   void write(const PrivateLoop& loop) { add(write_private_loop(writer_, loop)); }
-
-  void write(const Fetching& fetching) {
-    const StepId step = here();
-    write(fetching.sweep);
-    action<plan::Sweep>(step).fetching = {fetching.arrays, writer_.slot(fetching.done)};
-  }
 
   void write(const Sweep& sweep) {
     auto& spans = plan_.steps[add(write_sweep(writer_, sweep))].spans;

@@ -119,8 +119,7 @@ std::optional<ElementUpdate> update_by(const Program& program, const loops::Code
     let = call ? code[*call].as<loops::Let>() : nullptr;
   }
   if (size_of(value.type) <= kFitsInRegisters || !let || let->value.op != Op::call ||
-      is_recursive(program.source, tree::FunctionId(let->value.id)) ||
-      std::ranges::count(let->value.operands, tree::Builtin::fetched, &Expr::builtin) > 0)
+      is_recursive(program.source, tree::FunctionId(let->value.id)))
     return std::nullopt;
   const auto &mask = code[store].mask, &own_mask = code[*call].mask;
   if (mask.has_value() != own_mask.has_value() || (mask && !same(*mask, *own_mask)))

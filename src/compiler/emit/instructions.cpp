@@ -54,7 +54,9 @@ class Speller {
 
   std::string value(const Expr& expr) {
     text_.variables.merge(writer_.effects.of(expr).variables.read);
-    return writer_.expression(expr);
+    const std::string code = writer_.expression(expr);
+    if (!writer_.is_searching || !writer_.effects.of(expr).needs_guard()) return code;
+    return fmt::format("tk::attempt(k, [&](auto& k) {{ return {}; }})", code);
   }
 
   std::string address(const Expr& element) {
@@ -71,6 +73,7 @@ class Speller {
   /// What stands for the instructions that update a large element, which is then never copied.
   std::map<std::size_t, std::string> spell_updates(const loops::Code& code) {
     std::map<std::size_t, std::string> lines;
+    if (writer_.is_searching) return lines;
     for (const ElementUpdate& update : element_updates(writer_.program, code)) {
       const Expr& element = code[update.store].as<loops::Store>()->element;
       const Expr& call = code[update.call].as<loops::Let>()->value;
@@ -97,8 +100,11 @@ class Speller {
           "tk::flag_at({}, {})", address(load.element),
           operands_.known_step(operands_.find(load.element).operand) == 1 ? "lane" : "-1");
     if (!is_table(load.element)) return address(load.element);
-    return fmt::format("tk::table(&{}, view{})", address(load.element),
-                       operands_.find(load.element).operand);
+    return fmt::format(
+        writer_.is_searching
+            ? fmt::runtime("tk::table(&{0}, view{1}, context->search->fetchers[{1}])")
+            : fmt::runtime("tk::table(&{0}, view{1})"),
+        address(load.element), operands_.find(load.element).operand);
   }
   std::string spell(const loops::Let& let) { return value(let.value); }
   std::string spell(const loops::ReadColumn& read) { return address(read.column); }
@@ -114,6 +120,8 @@ class Speller {
   }
 
   std::string spell(const loops::CallInLanes& call) {
+    if (writer_.is_searching)
+      return fmt::format("{} = {};\n", address(call.column), value(call.value));
     text_.variables.merge(writer_.effects.of(call.value).variables.read);
     text_.columns.insert(call.column.value);
     text_.call = call;
@@ -249,6 +257,9 @@ NestText spell(Writer& writer, const Region& region, const Operands& operands,
   text.per_call = speller.spell(nest.per_call);
   text.per_row = "constexpr int64_t x = 0;\n" + speller.spell(nest.per_row);
   text.per_index = speller.spell(nest.per_index);
+  // The states of lines carry a false value on to other indices.
+  if (writer.is_searching && text.inputs.empty())
+    text.per_index.insert(0, "const tk::OneIndex one_index{*context->search};\n");
   spell_recall(writer, region, nest, speller, text);
   for (const loops::Limit& limit : nest.limits) text.limits += speller.spell(limit);
   if (const auto& interior = nest.interior) {

@@ -464,7 +464,7 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
   const bool is_hasty = may_speculate && may_speculate_stores(writer, nest);
   const std::string loops = nest_writer.write(NestWriter::Checks::as_they_come) + store;
   const bool speculates = checks || is_hasty;
-  if (speculates && !may_speculate)
+  if (writer.is_searching || (speculates && !may_speculate))
     return writer.add_kernel(KernelKind::block, guard + "tk::Checked k{context};\n" + loops);
 
   // The careful version finds a failure, and serves rows that have not their usual length.

@@ -9,7 +9,9 @@
 #include "base/overloaded.h"
 #include "compiler/emit/in_place.h"
 #include "compiler/emit/writer.h"
+#include "compiler/ir/evaluation_order.h"
 #include "compiler/ir/expressions.h"
+#include "compiler/ir/large_tables.h"
 #include "compiler/ir/reduction_traits.h"
 #include "front/tree/outside.h"
 
@@ -160,6 +162,17 @@ std::string Writer::branch(const tree::If& branch) {
 }
 
 std::string Writer::expression(const Expr& expr, const ElementName& element) {
+  if (const auto first = protecting_operands(effects, expr); !first.empty()) {
+    Expr rest = expr;
+    std::string code;
+    for (const std::size_t i : first) {
+      const VariableId held(UINT32_MAX - i);
+      code +=
+          fmt::format("const auto {} = {}; ", name(held), expression(expr.operands[i], element));
+      rest.operands[i] = {.op = Op::variable, .type = expr.operands[i].type, .id = held.value};
+    }
+    return fmt::format("[&] {{ {}return {}; }}()", code, expression(rest, element));
+  }
   auto operand = [&](int i) { return expression(expr.operands[i], element); };
   auto operands = [&] { return list(expr.operands, element); };
   auto function = [&](const std::string& name) {
@@ -209,14 +222,10 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
         return function(fmt::format("{}_by_branch", tree::name_of(expr.builtin)));
       if (expr.builtin == Builtin::if_wanted) return call_if_wanted(expr);
       if (expr.builtin == Builtin::tile_count) return "k.context->tiles";
-      if (expr.builtin == Builtin::fetched) return fmt::format("tk::fetched<{}>(k.context, {})", type(expr.type), operands());
-      if (expr.builtin == Builtin::look_up || expr.builtin == Builtin::look_up_or || is_scalar_without_shortcut(expr))
+      if (is_look_up(expr) || is_scalar_without_shortcut(expr))
         return fmt::format("tk::{}(k, {})", tree::name_of(expr.builtin), operands());
       return function(tree::name_of(expr.builtin));
-    case Op::call:
-      if (std::ranges::count(expr.operands, Builtin::fetched, &Expr::builtin))
-        return fmt::format("tk::attempt(k, [&](auto& k) {{ return {}; }})", call(tree::FunctionId(expr.id), operands()));
-      return call(tree::FunctionId(expr.id), operands());
+    case Op::call: return call(tree::FunctionId(expr.id), operands());
     case Op::nonzero: return check("nonzero");
     case Op::within: return check("within");
     case Op::make_tuple: return fmt::format("{}{{{}}}", type(expr.type), operands());

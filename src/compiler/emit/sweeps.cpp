@@ -4,6 +4,7 @@
 
 #include "compiler/emit/line_loops.h"
 #include "compiler/emit/loop_nest.h"
+#include "compiler/emit/search.h"
 #include "compiler/emit/support.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/walk.h"
@@ -55,10 +56,14 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
     plan::Stage written{skew_of(sweep, tasks.front()), {}, stage->in_lanes};
     if (const auto when = tasks.front().when) written.when = writer.slot(*when);
     const auto add_kernel = [&](const loops::Nest& nest) {
-      written.actions.push_back(
-          plan::Compute{write_loop_nest(writer, sweep.region, operands, pipeline, nest)});
+      const auto write = [&] {
+        return write_loop_nest(writer, sweep.region, operands, pipeline, nest);
+      };
+      const plan::KernelId kernel = write();
+      written.actions.push_back(plan::Compute{kernel});
       out.can_fail |= can_fail(writer, nest);
       writer.note_loop(nest);
+      if (may_search(writer.program, nest)) write_searching_kernels(writer, kernel, out, write);
     };
     std::ranges::for_each(stage->row_masks, add_kernel);
     std::ranges::copy(stage->before, std::back_inserter(written.actions));
@@ -89,10 +94,16 @@ plan::Sweep write_sweep(Writer& writer, const Sweep& sweep) {
                   .ordered = sweep.ordered,
                   .replayed = {sweep.replayed.begin(), sweep.replayed.end()},
                   .fleeting = {sweep.fleeting.begin(), sweep.fleeting.end()}};
-  if (std::holds_alternative<Lines>(sweep.tasks[0].work))
+  if (std::holds_alternative<Lines>(sweep.tasks[0].work)) {
+    const plan::KernelId first = writer.next_kernel();
+    plan::Sweep again = out;
     write_lines(writer, sweep, out);
-  else
+    if (may_search(writer.program, sweep))
+      write_searching_kernels(writer, first, out, [&] { write_lines(writer, sweep, again); });
+  } else {
     write_stages(writer, sweep, out);
+  }
+  describe_search(writer, sweep, out);
 
   const auto written = std::ranges::find(out.operands, true, &plan::Operand::writes);
   if (written != out.operands.end())

@@ -76,7 +76,8 @@ class Writer {
   }
   /// Says that the last kernel runs this nest.
   void note_loop(const loops::Nest& nest) {
-    loops_.push_back({pieces_.size() - 1, nest.span, loops::find_obstacle(program, nest)});
+    if (!is_searching)
+      loops_.push_back({pieces_.size() - 1, nest.span, loops::find_obstacle(program, nest)});
   }
   int add_check(plan::Check check);
   Generated finish() &&;
@@ -84,6 +85,7 @@ class Writer {
   const Program& program;
   EffectAnalysis effects;
   plan::Plan plan;
+  bool is_searching = false;  // Whether the kernel in hand is one of a plan::Search.
 
   /// If a parameter is `in_place`, calls the version that leaves its result there.
   std::string call(tree::FunctionId function, const std::string& arguments,

@@ -133,7 +133,6 @@ class Printer {
               fmt::format("private loop over {}, {} at a time", name(s.region.variable), s.strip),
               s.code);
         },
-        [&](const Fetching& s) { nested("fetching what it reads", std::vector{s.sweep}); },
         [&](const If& s) {
           nested("if " + name(s.condition), s.then);
           if (!s.otherwise.empty()) nested("else", s.otherwise);

@@ -214,13 +214,6 @@ struct PrivateLoop {
   bool is_serial() const { return std::ranges::none_of(operands, &Rows::count_followed); }
 };
 
-/// As plan::Fetching. Its one task stores to an array of its own, and the passes leave it as it is.
-struct Fetching {
-  Sweep sweep;
-  std::vector<ArrayId> arrays;
-  VariableId done;
-};
-
 struct Statement;
 using Block = std::vector<Statement>;
 
@@ -233,15 +226,13 @@ struct If {
   Block then, otherwise;
   enum class Asks {
     the_program,
-    // In these six both branches mean the same, and `then` is the faster where it serves.
+    // In these five both branches mean the same, and `then` is the faster where it serves.
     if_listable,
-    if_table_fits,
     if_less_moves,
     if_inner_results_are_many,
     if_updates_are_few,
     if_rows_are_long,
     if_rows_are_at_hand,  // Has only an `otherwise`, which does what a PrivateLoop could not.
-    if_fetching_pays,     // Likewise for a Fetching.
     if_first_trip,        // Has only a `then`, whose results a loop keeps.
     if_deferred,          // Its `then` puts work off, or does what was put off (`defer_updates`).
     if_inside,            // Has only an `otherwise`, which reports a read outside an array.
@@ -407,7 +398,6 @@ using plan::Assemble;
 using plan::Clear;
 using plan::Deliver;
 using plan::Fourier;
-using plan::Gather;
 using plan::Multiply;
 using plan::MultiplyMatrices;
 using plan::Prepare;
@@ -421,10 +411,10 @@ using plan::Swap;
 
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
-               Swap, Settle, Prepare, Sweep, PrivateLoop, Fetching, StartHalo, Round, Deliver,
-               Fourier, Renumber, Gather, Scatter, Multiply, Print, Fail, Measure, Ask, Read, Write,
-               TestPattern, TestRoom, ListPattern, Assemble, Clear, Traversal, MultiplyMatrices,
-               Members, Contribute, Bands>
+               Swap, Settle, Prepare, Sweep, PrivateLoop, StartHalo, Round, Deliver, Fourier,
+               Renumber, Scatter, Multiply, Print, Fail, Measure, Ask, Read, Write, TestPattern,
+               TestRoom, ListPattern, Assemble, Clear, Traversal, MultiplyMatrices, Members,
+               Contribute, Bands>
       node;
   Span span;
   std::string remark;      // Only for `tessel explain` to show: why it is as it is.

@@ -271,11 +271,6 @@ Effects EffectAnalysis::of(const Statement& statement) {
         for (VariableId index : program_.indices) effects.forget(index);
       },
       [&](const PrivateLoop& s) { effects = effects_of(program_, *this, s); },
-      [&](const Fetching& s) {
-        effects = of(Statement{s.sweep});
-        effects.variables.written.insert(s.done);
-        effects.arrays.read.insert(s.arrays.begin(), s.arrays.end());
-      },
       [&](const StartHalo& s) { reads(s.array); },
       [&](const Round& s) {
         for (ReductionId id : s.reductions) {
@@ -303,10 +298,6 @@ Effects EffectAnalysis::of(const Statement& statement) {
           reads(along.array);
           if (!begins) writes(along.array);
         }
-      },
-      [&](const Gather& s) {
-        reads(s.source, s.positions);
-        writes(s.target);
       },
       [&](const Scatter& s) {
         reads(s.values, s.positions);

@@ -54,7 +54,6 @@ class Verifier {
         if (statement.as<Round>() || statement.as<Deliver>())
           require(under_way.erase(id), "a reduction ends before it begins");
       }
-      if (const auto* fetching = statement.as<Fetching>()) check(fetching->sweep);
       if (const auto* loop = statement.as<PrivateLoop>())
         for_each_statement(loop->code, [&](const tree::Stmt& stmt) { check_types(stmt); });
       if (const auto* traversal = statement.as<Traversal>()) {

@@ -139,10 +139,8 @@ class Rememberer {
     const tree::FunctionId callee(expr.id);
     ir::Effects effects = expr.op == Op::call ? effects_.of(callee) : effects_.of_operation(expr);
     effects.trusts_subscripts = false;  // It is computed only at the nest's own indices.
-    // Each read of a fetched table counts, and may make its element travel.
-    Traits traits{ir::is_long_call(expr), effects.needs_guard() || effects.has_shortcut ||
-                                              effects.visible ||
-                                              expr.builtin == ir::Builtin::fetched};
+    Traits traits{ir::is_long_call(expr),
+                  effects.needs_guard() || effects.has_shortcut || effects.visible};
     if (expr.op != Op::call || traits.must_stay) return traits;
     if (functions_.contains(callee)) return functions_.at(callee);
     ir::walk(program_.source.functions[callee].body, [&](const Expr& part) {

@@ -9,6 +9,7 @@
 
 #include "compiler/ir/columns.h"
 #include "compiler/ir/effects.h"
+#include "compiler/ir/evaluation_order.h"
 #include "compiler/ir/open_loops.h"
 #include "compiler/loops/loops.h"
 
@@ -116,7 +117,11 @@ class Splitter {
       const Expr local = pipeline_.new_local(part.type);
       code_.push_back({Let{std::exchange(part, local)}, local, mask});
     };
-    for (Expr& operand : ir::sure_operands(expr)) isolate_scalar_parts(operand, mask);
+    const std::vector<std::size_t> first = ir::protecting_operands(effects_, expr);
+    for (Expr& operand : ir::sure_operands(expr)) {
+      isolate_scalar_parts(operand, mask);
+      if (std::ranges::count(first, &operand - expr.operands.data()) > 0) name(operand);
+    }
     if (!is_scalar_operation(expr)) return;
     std::ranges::for_each(expr.operands, name);
     if (mask || !ir::can_loop_in_lanes(program_, expr)) return name(expr);

@@ -7,6 +7,7 @@
 #include "base/thresholds.h"
 #include "compiler/ir/constants.h"
 #include "compiler/ir/expressions.h"
+#include "compiler/ir/large_tables.h"
 
 namespace tessel::loops {
 namespace {
@@ -26,15 +27,13 @@ bool is_sure(const Expr& guard) { return constant_of(guard) == 1; }
 bool is_never(const Expr& guard) { return constant_of(guard) == 0; }
 bool is_list(const Expr& expr) { return expr.op == Op::make_tuple || expr.op == Op::make_small; }
 
-bool is_look_up(const Expr& expr) {
-  return expr.builtin == Builtin::look_up || expr.builtin == Builtin::look_up_or ||
-         expr.builtin == Builtin::look_up_at_float ||
-         (expr.op == Op::small_element && !constant_of(expr.operands[1]));
+bool has_subscript(const Expr& expr) {
+  return ir::is_look_up(expr) || (expr.op == Op::small_element && !constant_of(expr.operands[1]));
 }
 
 /// Whether repeating it computes nothing again.
 bool is_named(const Expr& expr) {
-  if (expr.op == Op::field || (expr.op == Op::small_element && !is_look_up(expr)))
+  if (expr.op == Op::field || (expr.op == Op::small_element && !has_subscript(expr)))
     return is_named(expr.operands[0]);
   return expr.op == Op::variable || expr.op == Op::literal;
 }
@@ -64,7 +63,7 @@ bool has(const tree::Block& code) {
 
 bool Knots::are_in(const Expr& expr, int depth) {
   const int kManyWays = threshold(3, 1);
-  if (depth >= kManyWays || (depth > 0 && (is_long_call(expr) || is_look_up(expr))) ||
+  if (depth >= kManyWays || (depth > 0 && (is_long_call(expr) || has_subscript(expr))) ||
       (expr.op == Op::select &&
        (expr.type.is_composite() || expr.type.is_complex() || expr.type == Type::boolean())))
     return true;
@@ -86,7 +85,8 @@ bool Knots::are_in(const tree::Block& code, int depth) {
     found |= std::holds_alternative<tree::Loop>(stmt.node);
     // A store at a computed place would keep its small array in memory.
     if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
-      found |= is_look_up(assign->target) && assign->target.operands[0].type.length <= kMostTried;
+      found |=
+          has_subscript(assign->target) && assign->target.operands[0].type.length <= kMostTried;
     for_each_expression(stmt, [&](const Expr& expr) { found = found || are_in(expr, depth); });
     const auto* branch = std::get_if<tree::If>(&stmt.node);
     if (!branch) continue;
@@ -152,8 +152,7 @@ Expr StraightCode::value(const Expr& expr, const Path& path, const Expr& guard) 
   if (expr.op == Op::variable)
     return path.values.contains(expr.id) ? path.values.at(expr.id) : expr;
   if (is_lazy(expr)) return lazy(expr, path, guard);
-  // Each read of a fetched table counts, and may make its element travel.
-  if (expr.builtin == Builtin::fetched || expr.op == Op::element) throw NotStraight();
+  if (expr.op == Op::element) throw NotStraight();
   Expr result = expr;
   for (Expr& operand : result.operands) operand = value(operand, path, guard);
   fold_constants(result);

@@ -1,13 +1,14 @@
 // Reads at subscripts that are computed, such as  table[material]  or  sound[other[k], f].
 //
-// A table that is small, or that a tile reads much of, is held whole, and the sweep indexes it at
-// will. Of any other, a sweep first stores which rows are read, and only those are fetched
-// (runtime/picked_rows.h). Where only the sizes can tell which is better, the program has both.
+// Most become look-ups in a table, and the runtime decides how each tile gets at that
+// (runtime/large_tables.h). But where one subscript serves a whole row, or many trips, a sweep
+// first stores which rows are read, and the runtime plans for just those (runtime/picked_rows.h).
 
 #include <algorithm>
 
 #include "base/thresholds.h"
 #include "compiler/ir/effects.h"
+#include "compiler/ir/large_tables.h"
 #include "compiler/ir/walk.h"
 #include "compiler/lower/tables.h"
 
@@ -90,137 +91,56 @@ Expr picked(Builder& builder, const Expr& element, const Site& site) {
   return builtin(Builtin::look_up, element.type, std::move(to_element));
 }
 
-/// For an array that may be sparse, whose owners search for each element.
-Expr gathered(Builder& builder, const Expr& element, const Site& site) {
-  const Array source = builder.program.arrays[array_of(element)];
-  const ArrayId values = builder.temporary("the values gathered from " + source.info.name,
-                                           element.type, site.space.region);
-  const ArrayId positions =
-      builder.materialise("the subscripts of " + source.info.name, site.space,
-                          select(site.guard, position_gathered(builder, element), integer(-1)));
-  builder.emit(Gather{array_of(element), positions, values});
-  const Expr missing =
-      apply(Op::less, Type::boolean(), {builder.at_index(positions, site.space), integer(0)});
-  const Expr on_border = both(has_border(source, Border::constant), missing);
-  Expr value = builder.at_index(values, site.space);
-  if (constant_of(on_border) != 0)
-    builder.emit_sweep(site.space, {Store{value, builder.read(source.border_value)}, on_border});
-  return value;
-}
-
 class ComputedReads {
  public:
   /// The sweep has one task, as all have until the passes join them.
-  ComputedReads(Builder& builder, const Sweep& sweep, const Loops& loops)
+  ComputedReads(Builder& builder, Sweep& sweep, const Loops& loops)
       : builder_(builder),
-        sweep_(sweep),
+        task_(sweep.tasks[0]),
         loops_(loops),
         space_{{builder.program.indices.begin(),
                 builder.program.indices.begin() + sweep.region.rank()},
-               sweep.region} {
-    Sweep marked = sweep;
-    for_each_read(marked.tasks[0], [&](Expr& read, const Expr& guard) {
-      const Expr& test = tests_.emplace_back(is_held_whole(unmarked(read), {space_, guard}));
-      const auto is_same = [&](const Expr& other) { return same(other, test); };
-      if (!constant_of(test) && std::ranges::none_of(conditions_, is_same))
-        conditions_.push_back(test);
-    });
-  }
+               sweep.region} {}
 
-  /// Emits the sweep, and then `rest` if that ends its reduction. Both may have two versions.
-  void emit_in_versions(const std::optional<Statement>& rest) {
-    auto version = [&](Way way) {
-      return builder_.collect([&] {
-        emit(way);
-        if (rest) builder_.append({*rest});
-      });
-    };
-    if (conditions_.empty()) return builder_.append(version(Way::whole));
-    Expr all_fit = boolean(true);
-    for (const Expr& fits : conditions_) all_fit = both(all_fit, fits);
-    builder_.emit(If{builder_.hold(all_fit), version(Way::whole), version(Way::fetched),
-                     If::Asks::if_table_fits});
-  }
-
-  /// For the reads that only the sizes can decide.
-  enum class Way { whole, fetched, stored_first };
-
-  void emit(Way way) {
-    Sweep sweep = sweep_;
-    done_.clear();
-    auto test = tests_.begin();
-    for_each_read(sweep.tasks[0], [&](Expr& read, const Expr& guard) {
-      const Expr element = unmarked(read), &is_whole = *test++;
-      const Site site{space_, guard};
-      const auto known = constant_of(is_whole);
-      read = known.value_or(way == Way::whole)
-                 ? looked_up(element)
-                 : once(select(guard, element, zero(element.type)), [&] {
-                     return known || way == Way::fetched ? fetched(element, site)
-                                                         : stored(element, site, is_whole);
-                   });
-    });
-    builder_.emit(std::move(sweep));
+  /// Emits what must come before the sweep.
+  void lower() {
+    if (task_.mask) lower(*task_.mask, boolean(true));
+    for (Expr* value : values_of(task_))
+      if (!task_.mask || value != &*task_.mask) lower(*value, task_.mask.value_or(boolean(true)));
   }
 
  private:
-  using Visit = std::function<void(Expr& read, const Expr& guard)>;
-
   /// Inner reads come first.
-  static void for_each_read(Task& task, const Visit& visit) {
-    const auto search = [&](const auto& self, Expr& expr, const Expr& guard) -> void {
-      for (std::size_t i = 0; i < expr.operands.size(); ++i)
-        if (contains(expr.operands[i], is_computed))
-          self(self, expr.operands[i], guard_of_operand(expr, i, guard));
-      if (is_computed(expr)) visit(expr, guard);
-    };
-    if (task.mask) search(search, *task.mask, boolean(true));
-    for (Expr* value : values_of(task))
-      if (!task.mask || value != &*task.mask)
-        search(search, *value, task.mask.value_or(boolean(true)));
+  void lower(Expr& expr, const Expr& guard) {
+    for (std::size_t i = 0; i < expr.operands.size(); ++i)
+      if (contains(expr.operands[i], is_computed))
+        lower(expr.operands[i], guard_of_operand(expr, i, guard));
+    if (!is_computed(expr)) return;
+    const Expr element = unmarked(expr);
+    const Site site{space_, guard};
+    expr = is_worth_picking(element, site) ? once(select(guard, element, zero(element.type)),
+                                                  [&] { return picked(builder_, element, site); })
+                                           : looked_up(element);
   }
 
-  /// A bool: whether a tile had better hold all of the table that it might read.
-  Expr is_held_whole(const Expr& element, const Site& site) {
+  bool is_worth_picking(const Expr& element, const Site& site) {
     const ArrayId id = array_of(element);
-    const Region region = builder_.program.arrays[id].region;
-    const auto bytes = std::int64_t(size_of(element.type));
-    const auto kSmall = threshold<std::int64_t>(16384, 4);
-    double size = 1;
-    for (const Axis axis : region.axes)
-      size *= double(builder_.known_count(axis).value_or(INT32_MAX));
-    if (size > 0 && size <= double(kSmall)) return boolean(true);
-    const Table table = table_for(builder_, element, space_);
-    if (builder_.may_be_sparse.contains(id) || builder_.sparse_temporaries.contains(id))
-      return table.fits(builder_, kSmall);
-
-    // One copy of a table that lasts serves all the trips.
     const int rank = picked_rank(builder_, element, site);
-    const bool lasts = !loops_.empty() && !loops_.back().arrays.written.contains(id);
-    const auto stays_in = [&](const Effects& loop) {
-      return stays(site.guard, loop) && std::ranges::all_of(element.operands, [&](const Expr& one) {
-               return stays(one, loop);
-             });
-    };
-    const bool picks_stay = !loops_.empty() && stays_in(loops_.back());
-    const auto kLastingBytes = threshold<std::int64_t>(8 << 20, 0);
-    Expr fits = table.fits(builder_,
-                           lasts && !picks_stay ? std::max(kSmall, kLastingBytes / bytes) : kSmall);
-    if (lasts || may_be_sparse(builder_, id) || table.follows_any_of(rank)) return fits;
+    // A store to a sparse array may run over far more indices than any array could have.
+    if (is_small_table(builder_.program, id) || may_be_sparse(builder_, id) ||
+        std::holds_alternative<Append>(task_.work) ||
+        table_for(builder_, element, space_).follows_any_of(rank))
+      return false;
+    double row = 1;
+    for (const Axis axis : std::span(builder_.program.arrays[id].region.axes).subspan(rank))
+      row *= double(builder_.known_count(axis).value_or(INT32_MAX));
+    if (row >= threshold(8.0, 2.0)) return true;
 
-    // A grid's picks would take more memory than its own arrays, however small the table.
-    const Space space = picking_space(builder_, element, rank, site);
-    if (picks_stay && stays_in(loops_.front()) && space.indices.size() == 1) return boolean(false);
-    const auto kBytesLikeOnePick = threshold<std::int64_t>(64, 1);
-    const Expr picking = picks_stay
-                             ? as_real(integer(0))
-                             : times_size(builder_, integer(kBytesLikeOnePick), space.region);
-    const Expr tiles = builtin(Builtin::tile_count, Type::integer(), {});
-    const Expr copying =
-        times_size(builder_, multiply(add(tiles, integer(-1)), integer(bytes)), region);
-    const Expr planning = as_real(multiply(tiles, integer(kSmall * bytes)));
-    return both(fits, apply(Op::less_equal, Type::boolean(),
-                            {copying, apply(Op::add, picking.type, {picking, planning})}));
+    // A grid's picks would take more memory than its own arrays.
+    const auto stays_in_all = [&](const Expr& expr) { return stays(expr, loops_.front()); };
+    return !loops_.empty() && loops_.back().arrays.written.contains(id) &&
+           stays_in_all(site.guard) && std::ranges::all_of(element.operands, stays_in_all) &&
+           picking_space(builder_, element, rank, site).indices.size() == 1;
   }
 
   bool stays(const Expr& expr, const Effects& loop) const {
@@ -247,40 +167,13 @@ class ComputedReads {
       normalise_subscripts(builder_, operand, {space_});
       return operand;
     });
-    return table.read_if_it_fits(builder_, view, element);
-  }
-
-  Expr fetched(const Expr& element, const Site& site) {
-    return may_be_sparse(builder_, array_of(element)) ? gathered(builder_, element, site)
-                                                      : picked(builder_, element, site);
-  }
-
-  /// For a sweep that can have only one version.
-  Expr stored(const Expr& element, const Site& site, const Expr& is_whole) {
-    const std::string name = builder_.program.arrays[array_of(element)].info.name;
-    Expr result = builder_.at_index(
-        builder_.temporary("the values gathered from " + name, element.type, space_.region),
-        space_);
-    const auto storing = [&](bool is_held) {
-      const auto outside = done_;  // What is made in a branch does not outlive it.
-      Block block = builder_.collect([&] {
-        const Expr value = is_held ? looked_up(element) : fetched(element, site);
-        builder_.emit_sweep(space_, {Store{result, select(site.guard, value, zero(element.type))}});
-      });
-      done_ = outside;
-      return block;
-    };
-    builder_.emit(
-        If{builder_.hold(is_whole), storing(true), storing(false), If::Asks::if_table_fits});
-    return result;
+    return table.read_in_sweep(builder_, view, element);
   }
 
   Builder& builder_;
-  const Sweep& sweep_;
+  Task& task_;
   const Loops& loops_;
   const Space space_;
-  std::vector<Expr> tests_;                  // `is_held_whole` of each read in turn,
-  std::vector<Expr> conditions_;             // and those of them that differ and are not known.
   std::vector<std::pair<Expr, Expr>> done_;  // Equal reads share a table, or their picks.
 };
 
@@ -294,32 +187,15 @@ bool has_computed_reads(const Statement& statement) {
 void lower_reads_in(Builder& builder, Block& block, Loops& loops) {
   Block before = std::move(block);
   block = builder.collect([&] {
-    for (auto next = before.begin(); next != before.end();) {
-      Statement& statement = *next++;
+    for (Statement& statement : before) {
       if (statement.as<Repeat>()) loops.push_back(EffectAnalysis(builder.program).of(statement));
       for (Block* inner : blocks_of(statement)) lower_reads_in(builder, *inner, loops);
       if (statement.as<Repeat>()) loops.pop_back();
-      if (!has_computed_reads(statement)) {
-        builder.append({std::move(statement)});
-        continue;
+      if (has_computed_reads(statement)) {
+        builder.span = statement.span;
+        ComputedReads(builder, *statement.as<Sweep>(), loops).lower();
       }
-      builder.span = statement.span;
-      ComputedReads reads(builder, *statement.as<Sweep>(), loops);
-      // A reduction must end in the block where it begins, and so must the feeding of a product.
-      const auto& work = statement.as<Sweep>()->tasks[0].work;
-      const auto* lines = std::get_if<Lines>(&work);
-      const bool reduces =
-          std::holds_alternative<Fold>(work) || std::holds_alternative<Group>(work) || lines;
-      // One that looks for few stores may run over far more indices than an array could have.
-      const auto* append = std::get_if<Append>(&work);
-      if (std::holds_alternative<Store>(work) ||
-          (append && (append->if_few || !append->position)) ||
-          (lines && builder.program.reductions[lines->reduction].is_scan()))
-        reads.emit_in_versions(std::nullopt);
-      else if (reduces && next != before.end() && (next->as<Round>() || next->as<Deliver>()))
-        reads.emit_in_versions(*next++);
-      else
-        reads.emit(ComputedReads::Way::stored_first);
+      builder.append({std::move(statement)});
     }
   });
 }

@@ -65,7 +65,6 @@ void StatementLowering::finish(Block body) {
     builder_.procedure = id;
     store_row_bounds(builder_, builder_.program.procedures[id].body);
     lower_computed_reads(builder_, builder_.program.procedures[id].body);
-    lower_large_tables(builder_, builder_.program.procedures[id].body);
     join_versions(builder_, builder_.program.procedures[id].body);
   }
   // Until now `is_operator` has said only that an array could be one.

@@ -11,13 +11,6 @@
 namespace tessel::lower {
 namespace {
 
-/// A bit for each of `count` things that `is_wanted`.
-Expr bits(int count, const std::function<bool(int)>& is_wanted) {
-  std::int64_t all = 0;
-  for (int i = 0; i < count; ++i) all |= std::int64_t(is_wanted(i)) << i;
-  return integer(all);
-}
-
 /// Copies a function, and those that it calls, to read the tables of one call in one sweep. Every
 /// copy takes all of those tables after its own parameters.
 class CallOfTables {
@@ -309,7 +302,7 @@ Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& elem
                  operands);
 }
 
-Expr Table::read_if_it_fits(Builder& builder, Expr view, const Expr& element) const {
+Expr Table::read_in_sweep(Builder& builder, Expr view, const Expr& element) const {
   const Array& source = builder.program.arrays[array_];
   const int last = source.region.rank() - 1;
   const Expr& along = element.operands[last];
@@ -323,21 +316,6 @@ Expr Table::read_if_it_fits(Builder& builder, Expr view, const Expr& element) co
   return builtin(Builtin::look_up_at_float, element.type,
                  {std::move(view), builder.read(source.border_value), along.operands[0],
                   builder.count_of(source.region, last)});
-}
-
-Expr Table::fits(const Builder& builder, std::int64_t affordable) const {
-  const Region& region = builder.program.arrays[array_].region;
-  auto is_followed = [&](int d) {
-    return std::ranges::any_of(followed_,
-                               [&](const auto& one) { return one && one->dimension == d; });
-  };
-  return builtin(
-      Builtin::can_look_up, Type::boolean(),
-      {builtin(Builtin::tile_count, Type::integer(), {}), builder.read(space_.region.variable),
-       bits(space_.region.rank(), is_followed), builder.read(region.variable),
-       bits(region.rank(), [&](int a) { return !followed_[a]; }), integer(affordable),
-       boolean(!builder.may_be_sparse.contains(array_) &&
-               !builder.sparse_temporaries.contains(array_))});
 }
 
 Expr lower_tables(Builder& builder, Expr call, const Site& site) {

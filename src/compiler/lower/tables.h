@@ -1,4 +1,4 @@
-// A table is the part of an array that a tile might read, held whole so that a kernel can index it
+// A table is the part of an array that a tile might read, which a kernel can index
 // at will. Along a dimension that it follows, that is only what lies at the tile's own indices.
 #pragma once
 
@@ -17,10 +17,8 @@ class Table {
   /// Reads `element` from `view`, which is that operand or has its value, and checks its
   /// subscripts.
   Expr read(Builder& builder, Expr view, const Expr& element) const;
-  /// The same, and faster for `trace[s, int(time)]`, where `fits` is known to hold.
-  Expr read_if_it_fits(Builder& builder, Expr view, const Expr& element) const;
-  /// Whether each tile can afford it, as the sizes turn out. It always can so many elements.
-  Expr fits(const Builder& builder, std::int64_t affordable) const;
+  /// The same, and faster for `trace[s, int(time)]`. Only for a sweep's own code.
+  Expr read_in_sweep(Builder& builder, Expr view, const Expr& element) const;
   /// Whether a tile holds only its own part of one of the first dimensions.
   bool follows_any_of(int dimensions) const {
     return std::any_of(followed_.begin(), followed_.begin() + dimensions,

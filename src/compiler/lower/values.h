@@ -82,11 +82,6 @@ bool is_computed(const Expr& expr);
 Expr position_gathered(const Builder& builder, Expr element);
 void lower_computed_reads(Builder& builder, Block& block);
 
-// large_tables.cpp
-
-/// Lets calls do without whole copies of large arrays. It follows `lower_computed_reads`.
-void lower_large_tables(Builder& builder, Block& block);
-
 // tables.cpp
 
 /// Gives a call whose other operands are lowered the tables that it needs at this site.

@@ -38,9 +38,7 @@ class Joiner {
   /// Joins `next` to the block's last branch, if only declarations that can go first follow that.
   bool join_last(Block& block, Statement& next) {
     If* second = next.as<If>();
-    if (!second ||
-        (second->asks != If::Asks::if_table_fits && second->asks != If::Asks::if_updates_are_few))
-      return false;
+    if (!second || second->asks != If::Asks::if_updates_are_few) return false;
     const auto last = std::find_if(block.rbegin(), block.rend(), [](const Statement& statement) {
       return !statement.as<Scalar>() && !statement.as<Declare>();
     });

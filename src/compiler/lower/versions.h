@@ -5,7 +5,7 @@
 namespace tessel::lower {
 
 /// Joins neighbouring statements that choose between two versions by the same test of sizes, as a
-/// block's scatters and look-ups do. Nothing fuses across a branch, so only then can they share a
+/// block's scatters do. Nothing fuses across a branch, so only then can they share a
 /// pass and an exchange.
 ///
 ///   if few { A } else { B };  if few { C } else { D }   becomes   if few { A; C } else { B; D }

@@ -1,5 +1,5 @@
-// loop { positions = f(place); gather }   becomes
-// fresh = true; loop { if fresh { positions = f(place); fresh = false }; gather }
+// loop { positions = f(place); scatter }   becomes
+// fresh = true; loop { if fresh { positions = f(place); fresh = false }; scatter }
 //
 // The reading of a single element, which costs a round, is treated likewise.
 // The sweep stays where it was, so it fails only if it would have, and then at the same time.
@@ -58,7 +58,6 @@ class LoopAnalysis {
     const Effects effects = analysis_.of(statement);
     for (const VariableId id : effects.variables.written) writers_[id].push_back(&statement);
     for (const ArrayId id : effects.arrays.written) ++array_writes_[id];
-    if (const auto* gather = statement.as<Gather>()) subscripts_.insert(gather->positions);
     if (const auto* scatter = statement.as<Scatter>()) subscripts_.insert(scatter->positions);
     if (const auto* sweep = statement.as<Sweep>())
       for (const Expr* read : elements_read(sweep->tasks[0]))

@@ -20,7 +20,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer = {});
 /// also says where the clock may save. It comes first, while each use stands where it was written.
 void bar_splits(ir::Program& program);
 
-/// Computes the positions of a gather or scatter in a loop only once, if they cannot change. The
+/// Computes the positions of a look-up or scatter in a loop only once, if they cannot change. The
 /// runtime then knows without a round that its plan still serves. It moves declarations of arrays,
 /// so it runs before layouts are chosen.
 void keep_subscripts(ir::Program& program);

@@ -1,8 +1,8 @@
 // Tail duplication. A statement that has two versions stands in a branch, where it can share no
 // pass with its neighbours. So each version gets its own copy of those that hand values on.
 //
-//   k = int(x);  if the table fits { f = table[k] } else { ... };  y = f * x
-//   if the table fits { k = int(x); f = table[k]; y = f * x } else { k = int(x); ...; y = f * x }
+//   k = int(x);  if updates are few { scatter at k } else { sum by k }
+//   if updates are few { k = int(x); scatter at k } else { k = int(x); sum by k }
 #include <algorithm>
 
 #include "compiler/ir/effects.h"
@@ -27,9 +27,7 @@ class Widener {
   void run() {
     for (; at_ < block_.size(); ++at_) {
       const auto* branch = block_[at_].as<If>();
-      if (!branch ||
-          (branch->asks != If::Asks::if_table_fits && branch->asks != If::Asks::if_updates_are_few))
-        continue;
+      if (!branch || branch->asks != If::Asks::if_updates_are_few) continue;
       while (versions().then.size() < kMostStatements && (take_earlier() || take_later())) continue;
     }
   }
@@ -45,8 +43,7 @@ class Widener {
     const auto is_special = [&](ArrayId id) {
       return !program_.arrays[id].is_swappable() || program_.arrays[id].may_be_sparse;
     };
-    const Block& usual =
-        versions().asks == If::Asks::if_table_fits ? versions().then : versions().otherwise;
+    const Block& usual = versions().otherwise;
     return !own.may_do_harm() && std::ranges::none_of(own.arrays.read, is_special) &&
            std::ranges::none_of(own.arrays.written, is_special) &&
            std::ranges::any_of(usual, [&](const Statement& inner) {

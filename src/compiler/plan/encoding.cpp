@@ -55,10 +55,11 @@ TESSEL_MEMBERS(RecurrenceOf<Slot>, loops, accesses, ends_in_parallel, forms, pie
 TESSEL_MEMBERS(Rows, array, writes, dimensions, lasts)
 TESSEL_MEMBERS(PrivateLoop, region, rank, kernel, operands, results, trips, outer_trips, done,
                can_fail, legs, recurrence, holds_recurrence)
-TESSEL_MEMBERS(Fetching, arrays, done)
+TESSEL_MEMBERS(Search::Table, operand, look_ups)
+TESSEL_MEMBERS(Search, tables, kernels, masked_stages, has_harmful_steps)
 TESSEL_MEMBERS(Band, dimension, steps_left, shrunk)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, sharing, operands, columns, stages, can_fail, listed,
-               ordered, fetching, replayed, fleeting, band)
+               ordered, search, replayed, fleeting, band)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
                span, is_queried, size_origins, keeps_zero_signs, is_temporary, far_shifts, watch,
                stays_transposed)
@@ -91,7 +92,6 @@ TESSEL_MEMBERS(Deliver, reductions)
 TESSEL_MEMBERS(Fourier, kind, dimension, source, target)
 TESSEL_MEMBERS(Renumber::Along, array, dimension, is_of_nodes)
 TESSEL_MEMBERS(Renumber, kind, elements, nodes, arrays, in_new_order)
-TESSEL_MEMBERS(Gather, source, positions, target)
 TESSEL_MEMBERS(Scatter, values, positions, target, adds, has_zero_terms)
 TESSEL_MEMBERS(Pattern, kind, leaf, parts, hazards)
 TESSEL_MEMBERS(TestPattern, region, rank, pattern, result)

@@ -276,11 +276,6 @@ struct Deliver {
   std::vector<ReductionId> reductions;
 };
 
-/// target[i] = source at the row-major position positions[i], or anything if that is negative.
-/// `positions` and `target` are over one region.
-struct Gather {
-  ArrayId source, positions, target;
-};
 /// Stores values[i] at the row-major position positions[i] of the target, unless that is negative.
 /// Of colliding stores the last in row-major order of i wins.
 struct Scatter {
@@ -345,9 +340,9 @@ struct Effort {
 
 struct Step {
   std::variant<Scalars, Jump, Call, Return, Iteration, Declare, Release, Alias, Swap, Settle,
-               Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Renumber, Gather, Scatter,
-               Multiply, Print, Fail, Measure, Ask, Read, Write, TestPattern, TestRoom, ListPattern,
-               Assemble, Clear, Traversal, MultiplyMatrices, Members, PrivateLoop>
+               Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Renumber, Scatter, Multiply,
+               Print, Fail, Measure, Ask, Read, Write, TestPattern, TestRoom, ListPattern, Assemble,
+               Clear, Traversal, MultiplyMatrices, Members, PrivateLoop>
       action;
   std::vector<Span> spans;       // The statements whose work it does.
   bool settles_traps = false;    // It could hang or call out on the values that stand in after one.

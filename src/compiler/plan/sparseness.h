@@ -17,6 +17,9 @@ inline std::int64_t least_large() { return threshold<std::int64_t>(1 << 24, 8); 
 /// From so many bytes on each tile, it is *vast*: even a loop's field starts sparse.
 inline double least_vast_bytes() { return threshold<double>(0x1p33, 256); }
 
+/// Every tile can hold a table of so many elements, with all its zeros.
+inline std::int64_t small_table() { return threshold<std::int64_t>(1 << 14, 4); }
+
 /// To visit more zeros on a tile would take minutes at best. The array's dense copy is then asked
 /// for and refused, with a message that has the cure.
 constexpr std::int64_t kMostVisits = std::int64_t{1} << 38;

@@ -11,6 +11,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -196,12 +197,18 @@ struct Listed {
   std::vector<ArrayId> indices;
 };
 
-/// The kernel's functions read these arrays at subscripts of their own, through kernel::Fetcher,
-/// and only what they read travels. The sweep may run several times, so it reads nothing that it
-/// stores. The bool `done` is false if whole copies would be better: nothing of use is then stored.
-struct Fetching {
-  std::vector<ArrayId> arrays;
-  Slot done;
+/// The sweep reads tables that may be too large to copy. The runtime may then search for the
+/// elements that are read, and fetch only those (runtime/large_tables.h).
+struct Search {
+  struct Table {
+    std::uint32_t operand = 0;
+    std::int64_t look_ups = 0;  // At each index; or 0 if a function reads it, at will.
+  };
+  std::vector<Table> tables;
+  /// For each kernel that reads a table, one that does the same through a kernel::Fetcher.
+  std::map<KernelId, KernelId> kernels;
+  std::vector<std::uint32_t> masked_stages;  // Those with a store that a mask may leave out.
+  bool has_harmful_steps = false;  // A reduction in its kernels could loop on a false value.
 };
 
 /// The sweep may run together with those that follow it, a band at a time (runtime/bands.h).
@@ -235,7 +242,7 @@ struct Sweep {
   bool can_fail = false;  // Whether a kernel may record a trap.
   std::optional<Listed> listed;
   std::vector<int> ordered;  // The dimensions along which one result takes its elements.
-  std::optional<Fetching> fetching;
+  std::optional<Search> search;
 
   /// It may run on windows of these arrays, which are all that its stages without a `when` store,
   /// and make its stores again in its next run (runtime/replay.h).

@@ -180,19 +180,6 @@ void ElementList::copy_next(std::size_t count, char* to, const Index* places) {
   });
 }
 
-void Gather::run(Team& team, const Array& source, const Array& positions, Array& target) {
-  TESSEL_CHECK(target.shared_layout() == positions.shared_layout() && &source != &target,
-               "a gather's target must lie with its positions, and apart from its source");
-  if (known_.update(team, positions, source, target))
-    wanted_.emplace(team, source, known_.positions());
-  wanted_->fetch(source);
-  for (const Tile& tile : target.tiles())
-    for_each_row(tile.box, [&](const Point& first) {
-      wanted_->copy_next(tile.box.extent(tile.box.rank - 1), tile.patch.at(first));
-    });
-  target.mark_written();
-}
-
 void Scatter::plan(Team& team, const Array& values, const Array& target) {
   scatter::Reduce latest(plan_stores(team, values, known_.positions(), target),
                          combining_words(std::ranges::max), scatter::Totals::of_reached_roots);

@@ -63,16 +63,6 @@ class ElementList {
   DerivedSeal seal_;
 };
 
-/// target[i] = source at positions[i].
-class Gather {
- public:
-  void run(collectives::Team& team, const Array& source, const Array& positions, Array& target);
-
- private:
-  KnownPositions known_;
-  std::optional<ElementList> wanted_;
-};
-
 /// Stores values[i] at positions[i] of the target. Of colliding stores the last in row-major order
 /// of i wins. Planning finds the winners, so that a use is a gather of those alone.
 class Scatter {

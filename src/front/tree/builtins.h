@@ -24,7 +24,7 @@ enum class Builtin : std::uint8_t {
   // Only lowering makes the rest, so the interpreter never meets them.
   checked_in_kernel, tile_count, multiply_sparse, without_zero_sign, clamp_index, wrap_index, reflect_index,
   clamp_position, wrap_position, reflect_position, position_if_on_stride, look_up, look_up_or,
-  look_up_at_float, can_look_up, choose, if_wanted, fetched, computed,
+  look_up_at_float, choose, if_wanted, computed,
 };
 // clang-format on
 
@@ -134,10 +134,8 @@ inline constexpr BuiltinInfo kBuiltins[] = {
     {Builtin::look_up, "look_up"},
     {Builtin::look_up_or, "look_up_or"},
     {Builtin::look_up_at_float, "look_up_at_float"},
-    {Builtin::can_look_up, "can_look_up"},
     {Builtin::choose, "choose"},
     {Builtin::if_wanted, "if_wanted"},
-    {Builtin::fetched, "fetched"},
     {Builtin::computed, "computed"},
 };
 

@@ -298,24 +298,6 @@ Array small_array(Team& team, Dice& dice, std::int64_t longest) {
   return random_array(team, dice, dice.layout(dice.region(dice(1, 3), longest), team.tiles()));
 }
 
-TEST_P(Transfers, AGatherSeesTheLatestValuesAndPositions) {
-  for_many_seeds([](Team& team, Dice& dice) {
-    Array source = small_array(team, dice, 5), positions = small_array(team, dice, 6);
-    Array target = random_array(team, dice, positions.shared_layout());
-    Gather gather;
-    for (int turn = 0; turn < 5; ++turn) {
-      fill_with_picks(positions, source.region().size(), turn);
-      number(source, 1000 * turn);
-      gather.run(team, source, positions, target);
-      for (const Tile& tile : target.tiles())
-        for_each_position(tile.box, [&](const Point& at) {
-          const std::int64_t position = element(positions.tile(tile.number).patch, at);
-          ASSERT_TRUE(position < 0 || element(tile.patch, at) == 1000 * turn + position);
-        });
-    }
-  });
-}
-
 TEST_P(Transfers, TheLastOfCollidingStoresWins) {
   for_many_seeds([](Team& team, Dice& dice) {
     Array target = small_array(team, dice, 4), positions = small_array(team, dice, 6);

@@ -16,24 +16,6 @@ using collectives::Parcel;
 using collectives::Team;
 using dense::Point;
 
-/// Calls `visit(number among this worker's tiles, position, key)` wherever `positions` names an
-/// element.
-void for_each_key(const dense::Array& positions, const Shape& shape, auto visit) {
-  if (shape.region.box().empty()) return;  // Any position is the stand-in for a failed check.
-  const std::int64_t columns = shape.column_region().size();
-  for (std::size_t t = 0; const dense::Tile& tile : positions.tiles()) {
-    const int last = tile.box.rank - 1;
-    for_each_row(tile.box, [&](Point at) {
-      for (; at[last] < tile.box.high[last]; ++at[last]) {
-        std::int64_t position;
-        std::memcpy(&position, tile.patch.at(at), sizeof position);
-        if (position >= 0) visit(t, at, Key{position / columns, position % columns});
-      }
-    });
-    ++t;
-  }
-}
-
 /// Finds keys in a sorted list. It looks first just after the last, so keys in order cost a merge.
 class Finder {
  public:
@@ -245,15 +227,6 @@ void look_up(Team& team, const Sorted& source, const std::function<void(const Wa
 
 EntryList fetch_rows(Team& team, const Sorted& source, std::span<const std::int64_t> rows) {
   return ask_for_rows(team, source, find_holders(team, source.tiles), rows);
-}
-
-void gather(Team& team, const Sorted& source, const dense::Array& positions, dense::Array& target) {
-  look_up(team, source, [&](const Want& want) {
-    for_each_key(positions, source.shape, [&](std::size_t t, const Point& at, Key key) {
-      want({&key, 1}, target.tiles()[t].patch.at(at));
-    });
-  });
-  target.mark_written();
 }
 
 }  // namespace tessel::sparse

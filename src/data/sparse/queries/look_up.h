@@ -16,8 +16,4 @@ void look_up(collectives::Team& team, const Sorted& source,
 EntryList fetch_rows(collectives::Team& team, const Sorted& source,
                      std::span<const std::int64_t> rows);
 
-/// target[i] = source at positions[i], which are as in data/dense/indirect.h.
-void gather(collectives::Team& team, const Sorted& source, const dense::Array& positions,
-            dense::Array& target);
-
 }  // namespace tessel::sparse

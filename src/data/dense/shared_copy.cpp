@@ -1,0 +1,84 @@
+#include "data/dense/shared_copy.h"
+
+#include <cstring>
+
+#include "comm/collectives/setup.h"
+
+namespace tessel::dense {
+namespace {
+
+/// One of so many parts of the box, which lie one after another in memory if it is long enough.
+Box part_of(Box box, int part, int parts) {
+  int d = 0;
+  while (d + 1 < box.rank && box.extent(d) < parts) ++d;
+  const std::int64_t first = box.low[d], extent = box.extent(d);
+  box.low[d] = first + extent * part / parts;
+  box.high[d] = first + extent * (part + 1) / parts;
+  return box;
+}
+
+}  // namespace
+
+SharedCopy::SharedCopy(collectives::Team& team, const Array& array, const Box& box,
+                       const std::string& name, std::int64_t margin)
+    : team_(team), box_(box), name_("a copy of " + name) {
+  transport::Endpoint& endpoint = team.endpoint();
+  const std::size_t bytes = (margin + box.size()) * array.element_bytes();
+  if (team.size() > endpoint.placement().machines() &&
+      collectives::max_of_all(team, endpoint.can_share(bytes) ? 0 : 1) == 0) {
+    sharers_ = endpoint.seats();
+    shared_ = endpoint.allocate_for_machine(bytes);
+    all_ = shared_.bytes();
+  } else {
+    private_.reserve(bytes);
+    all_ = std::as_writable_bytes(std::span(private_.data(), bytes));
+  }
+  patch_ = Patch::packed(&all_[margin * array.element_bytes()], box, array.element_bytes());
+  if (sharers_ < team.size() || !array.region().box().contains(box)) plan(array);
+}
+
+void SharedCopy::plan(const Array& array) {
+  const transport::Placement& placement = team_.endpoint().placement();
+  std::vector<Transfer::Request> requests;
+  for (Rank rank; rank < team_.size(); ++rank) {
+    const int machine = placement.machine_of(rank);
+    const Box part = shared_ ? part_of(box_, rank - placement.first_rank_on(machine),
+                                       placement.workers_on(machine))
+                             : box_;
+    if (!part.empty()) requests.push_back({team_.ownership().tiles_of(rank).begin, part});
+  }
+  transfer_.emplace(team_, array.layout(), array.format(), requests, &census_);
+}
+
+void SharedCopy::refresh(const Array& array) {
+  if (!is_filled_ || version_ != array.version() || version_ == 0 ||
+      border_ != array.format().border_value) {
+    seal_.open();
+    if (shared_ && is_filled_) collectives::barrier(team_);  // Others may still be reading.
+    fill(array);
+    if (shared_) collectives::barrier(team_);
+    is_filled_ = true;
+    version_ = array.version();
+    border_ = array.format().border_value;
+  }
+  seal_.use(name_, [this](Flat& flat) {
+    const std::size_t seat = shared_ ? team_.endpoint().seat() : 0;
+    const std::size_t first = all_.size() * seat / sharers_;
+    flat.borrow(all_.subspan(first, all_.size() * (seat + 1) / sharers_ - first));
+  });
+}
+
+void SharedCopy::fill(const Array& array) {
+  if (array.format().border == Border::constant && (!shared_ || team_.endpoint().seat() == 0))
+    for (char* element = reinterpret_cast<char*>(all_.data()); element != patch_.at(box_.low);
+         element += array.element_bytes())
+      std::memcpy(element, array.format().border_value.data(), array.element_bytes());
+  if (transfer_) {
+    transfer_->start(array, {&patch_, 1});
+    transfer_->finish({&patch_, 1});
+    return;
+  }
+  for (const Tile& tile : array.tiles()) copy(tile.patch, patch_, intersection(tile.box, box_));
+}
+
+}  // namespace tessel::dense
