@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "cluster/protocol/timing.h"
-
 namespace tessel::protocol {
 
 void Lookout::begin(const Peer& asker, const Probe& probe) {
@@ -13,12 +11,16 @@ void Lookout::begin(const Peer& asker, const Probe& probe) {
   messenger_.send(probe.silent, Ping{});
 }
 
+void Lookout::anticipate(const Peer& peer) {
+  if (watches_.try_emplace(peer).second) messenger_.send(peer, Ping{});
+}
+
 void Lookout::hear_from(const Peer& peer) {
   const auto watch = watches_.extract(peer);
   if (watch && watch.mapped().age >= ticks::heartbeat) stutterers_[peer] = 0;
 }
 
-void Lookout::tick(std::int64_t iteration) {
+bool Lookout::tick(std::int64_t iteration) {
   for (auto& [peer, age] : stutterers_) ++age;
   std::erase_if(stutterers_, [](const auto& one) { return one.second >= ticks::silence; });
   const bool gets_on = iteration > std::exchange(iteration_, iteration);
@@ -29,6 +31,7 @@ void Lookout::tick(std::int64_t iteration) {
     }
     watch = gets_on || age >= patience ? watches_.erase(watch) : std::next(watch);
   }
+  return std::exchange(got_on_, gets_on) && !gets_on;
 }
 
 }  // namespace tessel::protocol

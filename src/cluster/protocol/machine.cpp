@@ -199,6 +199,15 @@ void Machine::ask_lookouts() {
     world_.messenger.send(lookout, Probe{followed_.coordinator, last_heartbeat_.patience});
 }
 
+/// A large job's coordinator could not answer all its machines.
+void Machine::anticipate_probes() {
+  const Roster& roster = member_.roster();
+  if (member_.iteration() == 0 || last_heartbeat_.patience == 0) return;
+  const Seat& own = roster.seats.at(member_.seat());
+  for (const int seat : {own.partner, own.ward}) lookout_.anticipate(roster.seats.at(seat).peer);
+  if (!coordinator_ && roster.holders <= roster.fan_out) lookout_.anticipate(followed_.coordinator);
+}
+
 void Machine::lose_coordinator(const std::string& why) {
   std::optional<int> old = member_.roster().seat_of(followed_.coordinator);
   const std::string name = old ? member_.roster().seats.at(*old).name : "";
@@ -243,7 +252,7 @@ void Machine::tick() {
   patience_.tick();
   relays_.tick();
   member_.tick();
-  lookout_.tick(member_.iteration());
+  if (lookout_.tick(member_.iteration())) anticipate_probes();
   if (profile_.is_leaving && has_served_its_notice()) {
     member_.leave();
     ended_ = Outcome{ExitStatus::try_later};

@@ -66,6 +66,7 @@ class Machine {
   bool is_coordinator_overdue() const;
   bool is_heir(const Peer& peer) const;
   void ask_lookouts();
+  void anticipate_probes();
   void lose_coordinator(const std::string& why);
   void await_successor(Predecessor predecessor);
   void give_way(const Peer& successor);
