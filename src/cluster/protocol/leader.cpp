@@ -194,8 +194,16 @@ void Leader::note_archived() {
 }
 
 void Leader::hasten() {
+  is_leisurely_ = false;
   if (!job_.saves || !computing_ || committing_ || std::exchange(hastened_, true)) return;
   order(Hold{gate_.saved_point()});
+}
+
+/// For the end of the iteration under way, however long that takes.
+void Leader::hasten_at_leisure() {
+  if (hastened_) return;
+  hasten();
+  is_leisurely_ = true;
 }
 
 void Leader::retime(const Report& held) {
@@ -209,7 +217,8 @@ void Leader::retime(const Report& held) {
 
 /// Less is live at the end of an iteration, so the workers get some time to come to one.
 void Leader::urge_if_overdue() {
-  if (!since_retime_ || committing_ || stopped_ || at_rest_ || gate_.is_overdue) return;
+  if (!since_retime_ || is_leisurely_ || committing_ || stopped_ || at_rest_ || gate_.is_overdue)
+    return;
   if (saved_ && saved_->is_shortcut() && !stopping_for_ &&
       since_save_ < job_.save_period_s * ticks::second)
     return;
@@ -279,6 +288,7 @@ void Leader::tick(std::int64_t reached, bool disks_work) {
   go_on_if_chosen();                 // A smaller configuration may need fewer spares.
   if (awaits_client_) ask_client();  // It may be a new one.
   if (++since_save_ >= job_.save_period_s * ticks::second || stopping_for_) hasten();
+  if (saved_ && pacer_.is_cheap_to_save(reached_ - saved_->iteration)) hasten_at_leisure();
   urge_if_overdue();
   if (!stopping_for_) return;
   ++*stopping_for_;

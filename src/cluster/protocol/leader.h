@@ -80,6 +80,7 @@ class Leader {
   void release(const Report& recorded);
   void note_archived();
   bool is_archiving_last_save() const { return last_commit_ && archival_; }
+  void hasten_at_leisure();
   void retime(const Report& held);
   void urge_if_overdue();
   void time_iterations(std::int64_t reached);
@@ -103,6 +104,7 @@ class Leader {
   Pace pace_;
   Gate gate_;
   bool hastened_ = false;                     // The save that `gate_` names.
+  bool is_leisurely_ = false;                 // Nothing but its cheapness has called for that.
   std::optional<std::int64_t> since_retime_;  // Of that one.
   std::int64_t since_save_ = 0, since_announcement_ = 0;
   std::int64_t reached_ = 0, since_iteration_ = 0, iteration_took_ = 0;

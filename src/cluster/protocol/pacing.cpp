@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -87,6 +88,16 @@ Gate Pacer::next_gate(const Gate& last, std::int64_t saved, const Pace& pace, do
   const std::int64_t safe = longest_safe_interval(saved, now_s);
   const std::int64_t interval = std::min({cheapest_interval(pace), safe, ramp_});
   return gate_for(saved, std::max(interval, last.limit - saved), safe);
+}
+
+bool Pacer::is_cheap_to_save(std::int64_t iterations) const {
+  constexpr double kLeastS = 0.5, kMostCost = 0.002, kMostTimeSaving = 0.1;
+  const std::vector<double>& lengths_s = estimates_.lengths_s;
+  if (lengths_s.empty() || estimates_.staging_s == 0) return false;
+  const double save_s = std::reduce(lengths_s.begin(), lengths_s.end()) / double(lengths_s.size());
+  const double cost_s = estimates_.staging_s + estimates_.slowing * save_s;
+  return double(iterations) * estimates_.iteration_s >=
+         std::max({kLeastS, cost_s / kMostCost, save_s / kMostTimeSaving});
 }
 
 void Pacer::learn(const Pace& pace) {

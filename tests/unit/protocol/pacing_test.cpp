@@ -67,6 +67,15 @@ struct PacedJob {
   double now_s = 0;
 };
 
+TEST(Pacer, ASaveIsCheapOnceItCostsAFiveHundredthOfTheWorkThatItKeeps) {
+  PacedJob job;
+  job.costs = {.save_s = 0.1, .staging_s = 0.0195};
+  EXPECT_FALSE(job.pacer.is_cheap_to_save(49));
+  job.saves(5);
+  EXPECT_FALSE(job.pacer.is_cheap_to_save(9));
+  EXPECT_TRUE(job.pacer.is_cheap_to_save(10));
+}
+
 TEST(Pacer, NoSaveIsNamedThatAWorkerMayHavePassedAndNoLimitExceedsThePromise) {
   std::mt19937 random(1);
   const double times[] = {0, 1e-9, 0.1, 1, 3, 20, 39, 50, 1e9, NAN, INFINITY};
