@@ -187,6 +187,10 @@ void MemberJob::check_seals() {
   engine_->worker.seals.check_all();
 }
 
+void MemberJob::leave_if_abandoned() const {
+  if (setting_.is_abandoned != nullptr && *setting_.is_abandoned) throw transport::EpochOver();
+}
+
 void MemberJob::fail(const UserError& error) {
   Report& report = contribution_.report;
   failure_ = tree::in_member(error.what(), engine_->worker.plan.boundary.index_name,
@@ -329,6 +333,7 @@ void MemberJob::hand_over(bool ends_task) {
 void MemberJob::end_iteration(std::int64_t iteration,
                               const std::function<job::Snapshot()>& snapshot,
                               const std::function<void()>& progress) {
+  leave_if_abandoned();
   if (setting_.saves && iteration % kSaveInterval == 0) {
     pause(iteration, snapshot(), Urgency::wants_save);
   } else if (setting_.takes_snapshots && pauses_.is_due(iteration)) {
@@ -351,7 +356,10 @@ void MemberJob::save_interim(job::Point point, const std::function<job::Snapshot
   if (pauses_.has_room_for_a_copy()) pause(point, state, Urgency::can_wait);
 }
 
-bool MemberJob::is_save_overdue() const { return setting_.takes_snapshots && pauses_.is_overdue(); }
+bool MemberJob::is_save_overdue() const {
+  leave_if_abandoned();
+  return setting_.takes_snapshots && pauses_.is_overdue();
+}
 
 std::optional<job::Point> MemberJob::last_saved() const {
   if (!setting_.saves) return std::nullopt;

@@ -45,6 +45,7 @@ class MemberJob final : job::Host {
     std::string machine;
     int workers_on_machine = 1;
     const files::Lender* lender = nullptr;  // The worker's, which it uses while its members run.
+    const std::atomic<bool>* is_abandoned = nullptr;
     std::shared_ptr<LentSeals> lent_seals = std::make_shared<LentSeals>();
   };
   struct Handlers {
@@ -74,6 +75,7 @@ class MemberJob final : job::Host {
   struct Engine;
 
   transport::Options giving_up_after_failure(transport::Options options);
+  void leave_if_abandoned() const;
   void fail(const UserError& error);
   void prepare(const Task& task);
   void replace_engine(const Terms& terms);

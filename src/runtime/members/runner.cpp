@@ -116,7 +116,7 @@ struct Runner::Desk {
   std::optional<transport::Tunnel::Mouth> mouth;
   std::function<void()> wake;
   std::span<std::atomic<int>> places;  // For this thread's id, and those of inner loops.
-  std::atomic<bool> is_computing = false, has_news = false;
+  std::atomic<bool> is_computing = false, has_news = false, is_abandoned = false;
 
   std::mutex mutex;
   std::condition_variable has_mail;
@@ -136,6 +136,8 @@ Runner::Runner(Worker& worker, std::uint32_t body, Teams teams)
   job::Whereabouts* const whereabouts = worker.host.whereabouts();
   desk_->places = whereabouts != nullptr ? whereabouts->member_threads : inner_places;
   desk_->mouth = tunnel_.open();
+  desk_->mouth->options.is_over = &desk_->is_abandoned;
+  desk_->setting.is_abandoned = &desk_->is_abandoned;
   desk_->wake = [&endpoint = worker.team.endpoint()] { endpoint.wake(endpoint.rank()); };
 }
 
@@ -144,7 +146,7 @@ Runner::~Runner() {
   std::unique_lock lock(desk_->mutex);
   desk_->show_thread(0);
   desk_->is_closed = true;
-  const bool is_busy = desk_->unfinished > 0;
+  const bool is_busy = desk_->is_abandoned = desk_->unfinished > 0;
   lock.unlock();
   desk_->has_mail.notify_one();
   if (is_busy)

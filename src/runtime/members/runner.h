@@ -17,7 +17,8 @@ class Runner {
   /// Collective. The worker is woken whenever there is news.
   Runner(Worker& worker, std::uint32_t body, Teams teams);
   Runner(const Runner&) = delete;
-  /// Abandons a member that is still running, which is so only if the job is ending.
+  /// Abandons a member that is still running. That ends at its next iteration, wait or offer of a
+  /// save, so that the process can serve another epoch.
   ~Runner();
 
   void give(Task task);
