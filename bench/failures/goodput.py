@@ -71,7 +71,7 @@ def thaw(machine: Machine) -> None:
 
 
 def freeze_disk(machine: Machine) -> None:
-    machine.run(f"fsfreeze -f {machine.disk}")
+    machine.run(f"mountpoint -q {machine.disk} && fsfreeze -f {machine.disk}")
 
 
 def thaw_disk(machine: Machine) -> None:
@@ -170,9 +170,9 @@ KINDS = {
     "flap-freeze": Kind(0.9, spells(4, 8, freeze, thaw)),
     "flap-link": Kind(0.9, spells(2, 8, Machine.unplug, Machine.plug_in)),
     "narrow-link": Kind(0.9, once(lambda machine: machine.site.spaces.narrow(machine.name, 5))),
-    "slow-disk": Kind(0.9, spells(1.8, 0.2, freeze_disk, thaw_disk)),
-    "stalling-disk": Kind(0.9, spells(5, 10, freeze_disk, thaw_disk)),
-    "hung-disk": Kind(0.9, once(freeze_disk)),
+    "slow-disk": Kind(0.9, spells(1.8, 0.2, freeze_disk, thaw_disk), {"has_disks": True}),
+    "stalling-disk": Kind(0.9, spells(5, 10, freeze_disk, thaw_disk), {"has_disks": True}),
+    "hung-disk": Kind(0.9, once(freeze_disk), {"has_disks": True}),
     "oom-killer": Kind(0.9, keep_killing_workers),
     "file-server-kill": Kind(0.9, kill_while_the_server_hangs, {"has_server": True}),
     "unmount": Kind(0.9, unmount),
@@ -195,7 +195,7 @@ def measure(prepared: Path, name: str) -> Run:
                 (machine.folder / "hurried").touch()
             site.wait(300, (site.outputs / "model.npy").exists)
         finally:
-            for machine in site.machines:
+            for machine in site.machines if site.has_disks else []:
                 thaw_disk(machine)
         before = sum(site.struck - CALM_S < end <= site.struck for end in ends) / CALM_S
         after = sum(site.struck < end <= site.struck + 60 for end in ends) / 60

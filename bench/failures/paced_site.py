@@ -1,4 +1,4 @@
-"""The main job at a fixed pace, on machines that each have a network, a disk and a boot id of their own. It needs root."""
+"""The main job at a fixed pace, on machines that each have a network and a boot id of their own. It needs root."""
 
 import json
 import os
@@ -40,7 +40,9 @@ class Machine:
         self.disk.mkdir(parents=True)
         (self.folder / "boot_id").write_text(f"{uuid.uuid4()}\n")
         self.prefix = site.spaces.enter(site.spaces.machine(self.name))
-        self.run(f"cd {self.folder}; mkfs.ext4 -q image 256M; mount -o loop image disk; mount --bind boot_id /proc/sys/kernel/random/boot_id")
+        self.run(f"mount --bind {self.folder}/boot_id /proc/sys/kernel/random/boot_id")
+        if site.has_disks:
+            self.run(f"cd {self.folder}; mkfs.ext4 -q image 256M; mount -o loop image disk")
         self.node: subprocess.Popen[bytes] | None = None
         self.away_until = 0.0
 
@@ -83,7 +85,10 @@ class Machine:
 
 
 class Site:
-    def __init__(self, tessel: Tessel, prepared: Path, spares: int = 3, options: tuple[str, ...] = (), has_server: bool = False) -> None:
+    def __init__(self, tessel: Tessel, prepared: Path, spares: int = 3, options: tuple[str, ...] = (), has_server: bool = False,
+                 has_disks: bool = False) -> None:
+        """Unless it `has_disks`, each machine has a folder on the host's."""
+        self.has_disks = has_disks
         self.tessel, self.share, self.steps = tessel, tessel.directory / "share", tessel.write("", "steps")
         self.job, self.outputs = self.share / "job", self.share / "out"
         self.share.mkdir()
