@@ -17,6 +17,7 @@
 #include "runtime/file_access.h"
 #include "runtime/file_steps.h"
 #include "runtime/members/member_files.h"
+#include "runtime/retained.h"
 #include "runtime/survey.h"
 
 namespace tessel::runtime {
@@ -143,7 +144,9 @@ std::int64_t extent_of(Worker& worker, const plan::Measure& measure, const FileT
 
 /// A member's job has checked them.
 dense::InputFiles::Libraries libraries_to_check(const Worker& worker) {
-  return worker.member_files ? dense::InputFiles::Libraries() : worker.kernels.libraries();
+  if (worker.member_files) return {};
+  if (worker.retained == nullptr) return {worker.kernels.libraries()};
+  return {worker.kernels.libraries(), worker.retained->libraries.hashes()};
 }
 
 }  // namespace

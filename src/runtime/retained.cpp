@@ -22,7 +22,16 @@ Retained::Versions Retained::versions_of(Worker& worker, const Instance& instanc
   return versions;
 }
 
+bool Retained::load_kernels(const job::Job& job) try {
+  kernels = std::make_shared<LoadedKernels>(job, plan::decode(job.executable.plan));
+  libraries = HeldLibraries(kernels->libraries());
+  return libraries.hashes().size() == kernels->libraries().size();
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 void Retained::note_start(Worker& worker) {
+  if (!kernels) libraries = HeldLibraries(worker.kernels.libraries());
   kernels = worker.shared_kernels;
   tiles_ = worker.team.own_tiles();
   drop_arrays();

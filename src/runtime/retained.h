@@ -15,6 +15,7 @@
 #include <optional>
 
 #include "runtime/damage.h"
+#include "runtime/held_libraries.h"
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
@@ -22,8 +23,12 @@ namespace tessel::runtime {
 /// Nothing here sends a message.
 class Retained {
  public:
-  /// Null until the job has checked their libraries.
+  /// Null until the job has checked their libraries, or can do so by their `libraries`.
   std::shared_ptr<const LoadedKernels> kernels;
+  HeldLibraries libraries;
+
+  /// For a spare, before its first epoch. False if the process is then unfit for one.
+  bool load_kernels(const job::Job& job);
 
   // During an epoch.
 

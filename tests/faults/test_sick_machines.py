@@ -91,11 +91,14 @@ long note(long step) {
 class ServedJob:
     """Its input, its directory and its output are in `share`, on which a test mounts what it likes."""
 
-    def __init__(self, tessel, namespaces):
+    def __init__(self, tessel, namespaces, shares_library=False):
         self.tessel, self.prefix, self.share = tessel, namespaces.enter(namespaces.hub), tessel.directory / "share"
         self.share.mkdir()
         np.save(self.share / "b.npy", np.arange(1000.0))
-        self.command = ["run", tessel.write(SERVED.replace("LIBRARY", library(tessel, "note.so", NOTE))), "--input", "share", "--tiles", 2]
+        path = library(tessel, "note.so", NOTE)
+        if shares_library:
+            path = str(shutil.move(path, self.share))
+        self.command = ["run", tessel.write(SERVED.replace("LIBRARY", path)), "--input", "share", "--tiles", 2]
         tessel(*self.command, "-n", 1, "--output", "expected")
 
     def start(self):
@@ -137,6 +140,32 @@ def test_a_job_recovers_while_its_file_server_hangs(tessel, namespaces):
     finally:
         os.kill(server.pid, signal.SIGCONT)
     job.finish()
+
+
+def test_so_it_does_with_a_spare_if_its_library_is_on_that_server(tessel, namespaces):
+    if not shutil.which("bindfs") or not os.access("/dev/fuse", os.W_OK):
+        pytest.skip("this needs bindfs, and FUSE")
+    job = ServedJob(tessel, namespaces, shares_library=True)
+    # As with NFS, pages stay in the cache when another process opens the file.
+    server = tessel.start_other(*job.prefix, "bindfs", "-f", "-o", "attr_timeout=0,entry_timeout=0,kernel_cache", job.share, job.share)
+    wait_until(lambda: subprocess.run([*job.prefix, "mountpoint", "-q", job.share]).returncode == 0, "the mount")
+    job.start()
+    wait_until(lambda: any(name == "tessel-standby" and is_warm(pid) for pid, name in tessel.processes().items()), "the spare's worker")
+    status = json.loads(tessel("status", "share/job", "--json", prefix=job.prefix).stdout)
+    victim = next(one["pid"] for one in status["machines"] if one["workers"] and not one["coordinator"])
+    earlier = set(job.pids())
+    os.kill(server.pid, signal.SIGSTOP)
+    try:
+        os.killpg(victim, signal.SIGKILL)
+        wait_until(lambda: sum(pid not in earlier for pid in job.pids()) > 400, "new workers to get past some saves")
+    finally:
+        os.kill(server.pid, signal.SIGCONT)
+    job.finish()
+
+
+def is_warm(pid):
+    """It has loaded the library, and waits for its call."""
+    return "note.so" in Path(f"/proc/{pid}/maps").read_text() and "unix_stream" in Path(f"/proc/{pid}/wchan").read_text()
 
 
 def test_a_mount_that_has_gone_is_waited_for(tessel, namespaces):

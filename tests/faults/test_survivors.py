@@ -8,6 +8,9 @@ import pytest
 
 from support import wait_until
 
+from .test_each import write
+from .test_members_trips import visits
+
 
 def workers(job):
     return {one["rank"]: one["pid"] for machine in job.machines() for one in machine["workers"]}
@@ -67,6 +70,21 @@ def test_and_so_do_the_connections_between_them(integer_job):
     job.finish()
 
 
+def test_and_those_that_carry_copies(integer_job):
+    job = integer_job.start(machines=6, spares=1, processes=6)
+    victim = job.followers()[0]
+    pids = [machine["pid"] for machine in job.machines() if machine["workers"] and machine["name"] != victim]
+    with job.standing_still():
+        before = [connections_of(pid) for pid in pids]
+    job.kill(victim)
+    job.wait_for_recovery()
+    with job.standing_still():
+        from_survivors = {ends[::-1] for old in before for ends in old}
+        broken = sum(len(old & from_survivors - connections_of(pid)) for pid, old in zip(pids, before))
+    assert broken < 8  # Each has two ends, and four lead from one survivor to another.
+    job.finish()
+
+
 def test_so_do_the_neighbours_of_a_worker_that_is_killed_time_after_time(job):
     job.start(machines=3, spares=0, processes=6)
     for rank in 0, 3, 5:
@@ -100,3 +118,16 @@ def test_workers_stand_by_through_a_pause(job):
 
     assert replaced_by(job, fault) == lost
     job.finish(may_pause=True)
+
+
+def test_a_worker_whose_member_is_under_way_outlives_a_loss(tessel):
+    hold, events = tessel.write("", "hold"), tessel.directory / "events"
+    program = write(tessel, "var n = 0\neach m in 0..3 { var own = 0\niterate k in 0..40 { own += 1 + visit(1000 * m + k) + dawdle(k) }\nn += own }\nprint n")
+    run = tessel.start("run", program, "-n", 3, "--simulate-machines", 3, "--job", "job", "--events", "events")
+    wait_until(lambda: all(visits(tessel)[1000 * m + 1] for m in range(3)), "the members")
+    before = [machine["workers"][0]["pid"] for machine in tessel.status("job")["machines"]]
+    os.kill(before[1], signal.SIGKILL)
+    run.wait_for_event(events, "resumed")
+    after = {worker["pid"] for machine in tessel.status("job")["machines"] for worker in machine["workers"]}
+    hold.unlink()
+    assert run.wait().stdout == "120\n" and after & set(before) == {before[0], before[2]}

@@ -320,3 +320,22 @@ def test_a_library_is_known_also_by_a_path_through_a_link_and_up(tessel, tmp_pat
     tessel(*command)
     build_library(tmp_path / "tools/lib.so", "double one(long k) { return 100; }")
     assert "lib.so has changed" in tessel(*command, status=75).stderr
+
+
+def test_a_spare_does_not_use_another_library_that_it_loaded_beforehand(machines):
+    """Each machine has a library of its own at the same path, and the spare's is put right before it is needed."""
+    source = "long step(long k) { return %d; }"
+    build_library(machines.data / "step.so", source % 1)
+    wrong = machines.own_folder("c") / "step.so"
+    build_library(wrong, source % 1000)
+    machines.write(f'extern fn step(k: int) -> int from "{machines.directory}/view/data/step.so"\n'
+                   "var u: [0..100] int\niterate k in 0..120 { u += step(k) + held(k) }\nprint sum(u)")
+    machines.pace.hold(60)
+    machines.submit("--spares", 1)
+    machines.join("abc")
+    machines.pace.wait_for(60)
+    wait_until(lambda: any("step.so" in Path(f"/proc/{pid}/maps").read_text() for pid, name in machines.tessel.processes().items() if name == "tessel-standby"), "the spare's worker")
+    build_library(wrong, source % 1)
+    machines.nodes["b"].signal(signal.SIGKILL)
+    machines.pace.release(60)
+    assert machines.finish().stdout == "12000\n"

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <openssl/crypto.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 
@@ -97,6 +98,17 @@ Header receive_header(const FileDescriptor& socket) {
   return header;
 }
 
+constexpr long kCallSeconds = 5;
+
+void greet(const FileDescriptor& socket, const DockAddress& dock, Purpose purpose,
+           const CopyName& copy) {
+  send_header(socket, Hello{password_of(kCaller, dock.token), purpose, copy});
+  Password answer;
+  receive_all(socket, std::as_writable_bytes(std::span(answer)));
+  if (!is_password_of(kDock, dock.token, answer))
+    throw WorldError(dock.address + " is not the machine that was called for tiles");
+}
+
 class RemoteReader final : public CopyReader {
  public:
   explicit RemoteReader(FileDescriptor socket) : socket_(std::move(socket)) {}
@@ -161,7 +173,7 @@ FileDescriptor make_socket() {
 void call(const FileDescriptor& socket, const DockAddress& dock, Purpose purpose,
           const CopyName& copy) {
   sockaddr_in address = net::socket_address(net::Address::parse(dock.address));
-  set_timeout(socket, SO_SNDTIMEO, 5);
+  set_timeout(socket, SO_SNDTIMEO, kCallSeconds);
   while (::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 &&
          errno != EISCONN) {
     if (errno == EINTR) continue;
@@ -170,11 +182,21 @@ void call(const FileDescriptor& socket, const DockAddress& dock, Purpose purpose
                       " for tiles: " + std::generic_category().message(error));
   }
   set_timeout(socket, SO_SNDTIMEO, 0);
-  send_header(socket, Hello{password_of(kCaller, dock.token), purpose, copy});
-  Password answer;
-  receive_all(socket, std::as_writable_bytes(std::span(answer)));
-  if (!is_password_of(kDock, dock.token, answer))
-    throw WorldError(dock.address + " is not the machine that was called for tiles");
+  greet(socket, dock, purpose, copy);
+}
+
+bool call_again(const FileDescriptor& socket, const DockAddress& dock, const CopyName& copy) {
+  // TCP may wait long to send those again, where a new connection would get through at once.
+  if (int unsent = 0; ::ioctl(socket.get(), TIOCOUTQ, &unsent) != 0 || unsent > 0) return false;
+  set_timeout(socket, SO_RCVTIMEO, kCallSeconds);
+  try {
+    errno = 0;
+    greet(socket, dock, Purpose::deliver, copy);
+  } catch (const WorldError&) {
+    if (errno != EAGAIN) return false;
+    throw Unreachable("cannot reach " + dock.address + " for tiles: it does not answer");
+  }
+  return true;
 }
 
 Sender::Sender(const FileDescriptor& socket) : socket_(socket) {

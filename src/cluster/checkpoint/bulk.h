@@ -9,6 +9,9 @@
 //   then, to deliver:  (ParcelHeader, the encoded Parcel, its bytes)...
 //   or, to fetch:      (FetchRequest, answered by a FetchAnswer and perhaps the bytes)...
 //                      To fetch from a frozen copy, a FreezeRequest comes first.
+//
+// A connection for deliveries that is idle when its epoch ends begins again with a Hello. If a
+// parcel was still on its way, that is no Hello, so the dock hangs up and the caller dials anew.
 #pragma once
 
 #include <array>
@@ -49,6 +52,9 @@ struct Unreachable : WorldError {
 
 void call(const FileDescriptor& socket, const DockAddress& dock, Purpose purpose,
           const CopyName& copy);
+
+/// The same on a connection that an earlier epoch has left. False if that has been closed.
+bool call_again(const FileDescriptor& socket, const DockAddress& dock, const CopyName& copy);
 
 /// For how long bytes that are sent stay as they are.
 enum class Lifetime { call, until_saved };

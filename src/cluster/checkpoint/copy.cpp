@@ -271,6 +271,7 @@ void CopyWriter::open() {
     files_[disk].size = files_[disk].descriptor.size();
     ::fcntl(files_[disk].descriptor.get(), F_SETFL, O_DIRECT);  // Not every file system has it.
   }
+  opened_ = std::chrono::steady_clock::now();
 }
 
 FileDescriptor CopyWriter::open_on(std::size_t disk) const {
@@ -333,7 +334,7 @@ bool CopyWriter::sync() {
   for (std::size_t disk = 0; disk < files_.size(); ++disk) {
     files_[disk].descriptor.sync();
     if (is_removed(disk)) return false;
-    if (!names_are_synced_) sync_directory(files_[disk].path.parent_path());
+    if (!names_are_synced_) sync_names(files_[disk].path.parent_path(), opened_);
   }
   names_are_synced_ = true;
   return true;

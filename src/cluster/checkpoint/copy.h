@@ -144,6 +144,7 @@ class CopyWriter {
   std::mutex mutex_;
   std::vector<File> files_;                   // By disk.
   std::uint64_t written_ = 0, expected_ = 0;  // Of this checkpoint's writes; 0 until one tells.
+  std::chrono::steady_clock::time_point opened_;
   bool names_are_synced_ = false;
 };
 

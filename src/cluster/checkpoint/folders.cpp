@@ -1,5 +1,8 @@
 #include "cluster/checkpoint/folders.h"
 
+#include <map>
+#include <mutex>
+
 #include <fcntl.h>
 
 namespace tessel::checkpoint {
@@ -31,6 +34,25 @@ OwnFolder make_folder(const std::filesystem::path& directory,
   if (!earlier || !is_same_file(path_to(earlier->descriptor()), path_to(folder.descriptor())))
     sync_ancestors(directory);
   return folder;
+}
+
+void sync_names(const std::filesystem::path& directory,
+                std::chrono::steady_clock::time_point then) {
+  struct LastSync {
+    std::mutex mutex;
+    std::chrono::steady_clock::time_point began;
+  };
+  static std::mutex mutex;
+  // It is never destroyed, since a thread may wait for a disk while the process exits.
+  static auto& all = *new std::map<std::filesystem::path, LastSync>;
+  std::unique_lock lock(mutex);
+  LastSync& last = all[directory];
+  lock = std::unique_lock(last.mutex, std::defer_lock);
+  lock.lock();
+  if (last.began > then) return;
+  const auto now = std::chrono::steady_clock::now();
+  sync_directory(directory);
+  last.began = now;
 }
 
 std::vector<std::string> names_in(const std::filesystem::path& directory) {

@@ -4,6 +4,7 @@
 // so all of these throw only WorldErrors.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -20,6 +21,8 @@ OwnFolder make_folder(const std::filesystem::path& directory,
 /// From now on this process makes no folder unless that file is there. A node whose scratch is in
 /// its job's directory would otherwise undo `rm -r` of that. Call it before any thread starts.
 void make_folders_only_with(const std::filesystem::path& file);
+/// Syncs the names that the folder had at that time, unless another call has done so.
+void sync_names(const std::filesystem::path& directory, std::chrono::steady_clock::time_point then);
 /// None if there is no such folder.
 std::vector<std::string> names_in(const std::filesystem::path& directory);
 

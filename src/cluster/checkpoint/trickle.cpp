@@ -10,11 +10,11 @@ void Trickle::note_save(std::uint64_t bytes, std::uint64_t optional_bytes, doubl
   spent_s_ += double(optional_bytes) / bytes_per_s_;
 }
 
-std::uint64_t Trickle::allowance(double age_s) const {
+std::uint64_t Trickle::allowance(double age_s, double left_s) const {
   constexpr double kShare = 0.03, kShortJobSeconds = 8;
   constexpr double kShareAfterRecovery = 0.25;
   constexpr double kMostSeconds = 2;  // A stop may be waiting for the save.
-  const double earned_s = kShare * std::max(0.0, age_s - kShortJobSeconds) +
+  const double earned_s = kShare * std::max(0.0, age_s + left_s - kShortJobSeconds) +
                           std::min(kShareAfterRecovery * age_s, recovery_s_);
   return std::uint64_t(std::clamp(earned_s - spent_s_, 0.0, kMostSeconds) * bytes_per_s_);
 }

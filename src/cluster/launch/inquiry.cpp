@@ -25,8 +25,9 @@ class Inquiry {
               {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
                .on_lost = [this](auto& peer) { settle(peer); }}) {}
 
-  /// Asks a few addresses at a time, until one is the coordinator of a running job or all have
-  /// answered. Once some coordinator has answered, the rest get only a moment more.
+  /// Asks the client and the last coordinator, and then a few addresses at a time, until one is the
+  /// coordinator of a running job or all have answered. Once some coordinator has answered, the
+  /// rest get only a moment more.
   std::optional<protocol::Status> ask() {
     asked_.clear();
     awaited_.clear();
@@ -40,8 +41,10 @@ class Inquiry {
     unasked_.insert(unasked_.begin(), leading.begin(), leading.end());
     deadline_ =
         loop_.after(3s, [this, machines = std::ssize(unasked_)] { wait_if_busy(machines); });
-    net::Wait more = loop_.every(200ms, [this] { ask_more(awaited_.size() + kBatch); });
-    ask_more(kBatch);
+    net::Wait more = loop_.every(200ms, [this] {
+      if (!is_answered()) ask_more(awaited_.size() + kBatch);
+    });
+    ask_more(leading.empty() ? kBatch : leading.size());
     loop_.run();
     if (!status_ && node_answered_)
       return protocol::Status{.state = has_job_ ? JobState::recovering : JobState::waiting};
@@ -151,13 +154,19 @@ class Inquiry {
     if (!stopping_) settle(from);
   }
 
+  /// No other coordinator can have more to tell.
+  bool is_answered() const {
+    return status_ && (status_->state == JobState::running ||
+                       2 * status_->machines.size() > asked_.size() + unasked_.size());
+  }
+
   void settle(const Peer& peer) {
     if (stopping_) {
       if (peer == coordinator_) loop_.stop();
       return;
     }
     awaited_.erase(peer);
-    if (!awaited_.contains(named_)) ask_more(kBatch);
+    if (!is_answered() && !awaited_.contains(named_)) ask_more(kBatch);
     if (awaited_.empty()) loop_.stop();
   }
 

@@ -1,8 +1,5 @@
 #include "cluster/node/copier.h"
 
-#include <sys/socket.h>
-
-#include <list>
 #include <thread>
 
 #include "base/errors.h"
@@ -63,19 +60,29 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
       is_restoring = false;
       board_->post_copy_is_ready();
     });
+    std::vector<FileDescriptor> kept = std::exchange(*setting_.idle_links, {});
+    const KeepLink keep = [idle = setting_.idle_links](FileDescriptor socket) {
+      idle->push_back(std::move(socket));
+    };
     for (int lane = 0; lane < board_->lanes(); ++lane) {
-      start_thread([=, this, &socket = sockets_.emplace_back(bulk::make_socket())] {
-        bulk::call(socket, setting_.partner, bulk::Purpose::deliver, own_.name());
-        send_parcels(lane, socket);
+      const bool is_kept = lane < std::ssize(kept);
+      CopyLinks::Link& link =
+          links_.add(is_kept ? std::move(kept[lane]) : bulk::make_socket(), keep);
+      start_thread([=, this, &link] {
+        links_.use(link, [&] { call_partner(link, is_kept); });
+        send_parcels(lane, link);
       });
     }
   }
 
-  void receive(const checkpoint::CopyName& copy, FileDescriptor connection) {
+  void receive(const checkpoint::CopyName& copy, FileDescriptor socket, KeepLink keep) {
     if (copy != guarded_.name()) return;
-    start_thread([this, &socket = sockets_.emplace_back(std::move(connection))] {
+    start_thread([this, &link = links_.add(std::move(socket), std::move(keep))] {
       while (true) {
-        const auto [parcel, bytes, owner] = bulk::receive(socket, window_);
+        bulk::Delivery delivery;
+        links_.await_bytes(link);
+        links_.use(link, [&] { delivery = bulk::receive(link.socket(), window_); });
+        const auto& [parcel, bytes, owner] = delivery;
         end_wait_for_ward();
         guarded_.add(parcel, bytes, owner);
       }
@@ -107,7 +114,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     own_.close();
     guarded_.close();
     end_wait_for_ward();
-    for (const FileDescriptor& socket : sockets_) ::shutdown(socket.get(), SHUT_RDWR);
+    links_.close();
   }
 
   std::uint64_t scratch_bytes() const { return own_.claimed_bytes() + guarded_.claimed_bytes(); }
@@ -161,8 +168,14 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     if (awaits_ward_.exchange(false)) awaits_ward_.notify_all();
   }
 
-  void send_parcels(int lane, const FileDescriptor& socket) {
-    bulk::Sender sender(socket);
+  void call_partner(CopyLinks::Link& link, bool is_kept) {
+    if (is_kept && bulk::call_again(link.socket(), setting_.partner, own_.name())) return;
+    if (is_kept) links_.replace(link, bulk::make_socket());
+    bulk::call(link.socket(), setting_.partner, bulk::Purpose::deliver, own_.name());
+  }
+
+  void send_parcels(int lane, CopyLinks::Link& link) {
+    bulk::Sender sender(link.socket());
     while (const std::optional<int> worker = board_->await_parcel(lane)) {
       const auto [parcel, shelf, pace] = board_->take_parcel(*worker);
       if (*worker == 0) {
@@ -172,8 +185,8 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
       const std::shared_ptr<const checkpoint::SharedMapping> memory = borrow(*worker, shelf);
       const auto bytes = memory->bytes().subspan(shelf.offset, parcel.bytes);
       own_.add(parcel, bytes, memory);
-      sender.send(parcel, bytes,
-                  shelf.slot < 0 ? bulk::Lifetime::until_saved : bulk::Lifetime::call);
+      const auto lifetime = shelf.slot < 0 ? bulk::Lifetime::until_saved : bulk::Lifetime::call;
+      links_.use(link, [&, &parcel = parcel] { sender.send(parcel, bytes, lifetime); });
       Activity::Scope progress(*setting_.store->activity);
     }
   }
@@ -236,7 +249,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   /// By worker; only its lane uses each.
   std::vector<std::shared_ptr<checkpoint::SharedMapping>> staging_;
 
-  std::list<FileDescriptor> sockets_;  // Changed only on the loop.
+  CopyLinks links_;
   std::atomic<bool> is_looking_ = false;
   std::mutex mutex_;
   protocol::Pace pace_;
@@ -263,8 +276,8 @@ void Copier::look_at_copies() { shared_->look_at_copies(); }
 
 bool Copier::lacks_copies() const { return shared_->lacks_copies; }
 
-void Copier::receive(const checkpoint::CopyName& copy, FileDescriptor socket) {
-  shared_->receive(copy, std::move(socket));
+void Copier::receive(const checkpoint::CopyName& copy, FileDescriptor socket, KeepLink keep) {
+  shared_->receive(copy, std::move(socket), std::move(keep));
 }
 
 }  // namespace tessel::node

@@ -4,6 +4,7 @@
 
 #include "cluster/checkpoint/bulk.h"
 #include "cluster/net/loop.h"
+#include "cluster/node/copy_links.h"
 #include "cluster/node/held_copy.h"
 #include "cluster/node/workers/board.h"
 #include "cluster/protocol/messages.h"
@@ -25,6 +26,8 @@ class Copier {
     std::shared_ptr<CopyStore> store;
     checkpoint::CopyName own, guarded;
     protocol::DockAddress partner, ward;
+    /// To the partner, from the last epoch. The copier takes them, and leaves its own at its end.
+    std::shared_ptr<std::vector<FileDescriptor>> idle_links;
   };
   /// Where the checkpoint is from which an epoch begins.
   struct Whereabouts {
@@ -54,7 +57,7 @@ class Copier {
   /// Rises while that is read from the archive, and is else 0.
   std::uint64_t archive_reads() const;
   /// Takes a connection that delivers `copy`, unless that is not the one it guards.
-  void receive(const checkpoint::CopyName& copy, FileDescriptor socket);
+  void receive(const checkpoint::CopyName& copy, FileDescriptor socket, KeepLink keep);
   /// Has a thread write anew any file of the two copies that was removed. See CopyWriter::mend.
   void look_at_copies();
   /// Whether one was, and is not mended yet.

@@ -10,6 +10,7 @@
 #include "base/files/publishing/stage.h"
 #include "base/files/publishing/temporary.h"
 #include "base/overloaded.h"
+#include "cluster/node/job_directory.h"
 #include "cluster/node/output_places.h"
 #include "cluster/protocol/timing.h"
 #include "comm/transport/shared_memory.h"
@@ -31,6 +32,18 @@ FileDescriptor file_with(const std::string& text) {
   return file;
 }
 
+std::string doubt_about_keys(const NodeOptions& options) try {
+  std::optional<OwnFolder> folder = OwnFolder::find(options.job_directory);
+  if (folder && folder->has("keys"))
+    const JobDirectory directory(std::make_shared<const OwnFolder>(std::move(*folder)),
+                                 options.restarts);
+  return {};
+} catch (const UserError& error) {
+  return error.what();
+} catch (const std::runtime_error&) {
+  return {};  // It is out of reach, and the recovery does not need it.
+}
+
 }  // namespace
 
 using Kind = protocol::Fault::Kind;
@@ -39,14 +52,20 @@ void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTer
   epoch_.emplace(EpochState{roster, seat, job, Gauges(*setting_.activity, job.threads)});
   if (job.saves && ranks().size() == 0) stand_by();
   look_around_each_second();
-  if (!job.saves || roster.is_spare(seat)) return;
+  const bool holds = job.saves && !roster.is_spare(seat);
+  const protocol::DockAddress partner =
+      holds ? roster.seats.at(roster.partner_of(seat)).dock : protocol::DockAddress{};
+  if (std::exchange(last_partner_, partner.token) != partner.token)
+    idle_links_ = std::make_shared<std::vector<FileDescriptor>>();
+  if (!holds) return;
   epoch_->copier = std::make_unique<Copier>(
       loop_,
       Copier::Setting{.store = copy_store_,
                       .own = {roster.epoch, roster.tiles_of(seat)},
                       .guarded = {roster.epoch, roster.guarded_by(seat)},
-                      .partner = roster.seats.at(roster.partner_of(seat)).dock,
-                      .ward = roster.seats.at(roster.seats.at(seat).ward).dock},
+                      .partner = partner,
+                      .ward = roster.seats.at(roster.seats.at(seat).ward).dock,
+                      .idle_links = idle_links_},
       Copier::Handlers{
           .on_synced =
               [this](const auto&... copy) {
@@ -57,13 +76,12 @@ void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTer
 }
 
 /// A spare starts as many workers as the first seat has, so that none must be forked in a recovery.
-/// They load no library until they are called, since the job checks those only then.
 void Crew::stand_by() try {
   const std::string& job = epoch_->job.payload;
   const int count = epoch_->roster.ranks_of(0).size();
   if (workers_ && epochs_from_there_ == 0 && workers_->suits(job, count)) return;
   epochs_from_there_ = 0;
-  workers_.emplace(loop_, zygote_, job, count);
+  workers_.emplace(loop_, zygote_, job, count).warm_up();
 } catch (const WorldError&) {
   dismiss();  // It tries again if it is called on.
 }
@@ -74,8 +92,8 @@ void Crew::close() {
   epoch_.reset();
 }
 
-void Crew::take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket) {
-  if (epoch_ && epoch_->copier) epoch_->copier->receive(copy, std::move(socket));
+void Crew::take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket, KeepLink keep) {
+  if (epoch_ && epoch_->copier) epoch_->copier->receive(copy, std::move(socket), std::move(keep));
 }
 
 void Crew::begin_copies(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
@@ -90,12 +108,27 @@ void Crew::begin_copies(const checkpoint::CheckpointId& from, const protocol::Be
 
 void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
   try {
+    if (rank_of(0) == 0 && !from.is_start()) check_keys();
     start_workers(from, begin);
     if (epoch_->copier) epoch_->copier->serve(epoch_->board);
   } catch (const WorldError& error) {
     epoch_->coming_failure =
         loop_.after({}, [this, text = std::string(error.what())] { fail(Kind::trouble, text); });
   }
+}
+
+/// Whoever has the keys can change the answer. Nothing waits for this, since the server may hang,
+/// and the directory is examined again before any file is used.
+void Crew::check_keys() {
+  if (!key_checker_) key_checker_.emplace(loop_);
+  key_checker_->run([this, epoch = epoch_->roster.epoch]() -> net::Callback {
+    return [this, epoch, doubt = doubt_about_keys(setting_.options)] {
+      if (doubt.empty() || !epoch_ || epoch_->roster.epoch != epoch || !epoch_->has_workers) return;
+      epoch_->board->post_end();
+      workers_->end();
+      fail(Kind::trouble, doubt);
+    };
+  });
 }
 
 WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
@@ -132,6 +165,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
   }
   order.cores = epoch_->cores.cores;
   order.closings = setting_.closings;
+  order.iterations = epoch_->job.iterations;
   order.changes = epoch_->job.changes;
   order.restarts = setting_.options.restarts;
   order.job_directory = setting_.options.job_directory;

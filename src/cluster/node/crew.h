@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "cluster/net/background.h"
 #include "cluster/node/blockage.h"
 #include "cluster/node/copier.h"
 #include "cluster/node/gauges.h"
@@ -39,7 +40,7 @@ class Crew final : public protocol::Crew {
   std::set<protocol::Peer> next_to_time();
   void note_round_trip(const protocol::Peer& other, std::chrono::nanoseconds time);
   void note_room(std::optional<protocol::Needs> room) { room_ = room; }
-  void take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket);
+  void take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket, KeepLink keep);
   /// For when the job is over. Workers that were frozen may have woken and begun an output since
   /// the client cleared such files away, so this kills them and does it again.
   void disband(const protocol::JobTerms& job);
@@ -102,6 +103,7 @@ class Crew final : public protocol::Crew {
   void take_line(says::Line line);
   void flush_lines();
   void fail(protocol::Fault::Kind kind, std::string text);
+  void check_keys();
   void renew_lease();
   void look_around_each_second();
   void watch_workers();
@@ -120,7 +122,11 @@ class Crew final : public protocol::Crew {
   std::string draft_mark_ = setting_.job_name + unique_suffix();
   protocol::Member* member_ = nullptr;
   std::optional<EpochState> epoch_;
+  /// They lead to the partner with this token.
+  std::shared_ptr<std::vector<FileDescriptor>> idle_links_;
+  std::string last_partner_;
   std::optional<WorkerPool> workers_;
+  std::optional<net::BackgroundThread> key_checker_;
   job::Point last_origin_;
   int epochs_from_there_ = 0;  // That these workers have been called to.
   protocol::Recipient reception_;

@@ -29,7 +29,10 @@ void Dock::accept() {
   FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
   const bool crowded = socket ? callers_.size() >= net::most_strangers() : errno == EMFILE;
   if (crowded && !callers_.empty()) callers_.pop_front();
-  if (!socket) return;
+  if (socket) await_hello(std::move(socket));
+}
+
+void Dock::await_hello(FileDescriptor socket) {
   auto caller = callers_.insert(callers_.end(), {std::move(socket)});
   try {
     caller->wait = loop_.while_readable(caller->socket.get(), [this, caller] { hear(caller); });
@@ -56,7 +59,7 @@ void Dock::admit(const checkpoint::bulk::Hello& hello, FileDescriptor socket) {
   net::tune(socket);
   ::fcntl(socket.get(), F_SETFL, 0);  // The loop has made it non-blocking.
   if (hello.purpose == checkpoint::bulk::Purpose::deliver)
-    return on_delivery_(hello.copy, std::move(socket));
+    return on_delivery_(hello.copy, std::move(socket), std::bind_front(&Dock::await_hello, this));
   std::thread([socket = std::move(socket), hello, file = store_ / hello.copy.file_name()] {
     try {
       const auto copy = checkpoint::read_copy(file);

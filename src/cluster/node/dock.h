@@ -6,6 +6,7 @@
 #include "base/address.h"
 #include "cluster/checkpoint/bulk.h"
 #include "cluster/net/loop.h"
+#include "cluster/node/copy_links.h"
 
 namespace tessel::node {
 
@@ -14,7 +15,7 @@ namespace tessel::node {
 /// the token.
 class Dock {
  public:
-  using OnDelivery = std::function<void(const checkpoint::CopyName&, FileDescriptor)>;
+  using OnDelivery = std::function<void(const checkpoint::CopyName&, FileDescriptor, KeepLink)>;
 
   Dock(net::Loop& loop, const std::string& host, net::PortRange ports, std::filesystem::path store,
        OnDelivery on_delivery);
@@ -30,6 +31,7 @@ class Dock {
   };
 
   void accept();
+  void await_hello(FileDescriptor socket);
   void hear(std::list<Caller>::iterator caller);
   void admit(const checkpoint::bulk::Hello& hello, FileDescriptor socket);
 

@@ -108,6 +108,7 @@ void Gauges::take_sample() {
   sample.has_stopped_worker = std::ranges::any_of(workers_, is_stopped, &Worker::pid);
   sample.time_s = seconds_on(CLOCK_MONOTONIC);
   sample.disk = disk_.read();
+  sample.disk_bytes = disk_.bytes;
   sample_processors(sample);
   std::map<std::string, double> tcp = tcp_counts();
   sample.sent = tcp["OutSegs"];
@@ -216,6 +217,7 @@ protocol::Health Gauges::health_between(const Sample& first, const Sample& last)
                           .wake_s = float(wake_between(first, last)),
                           .lost_per_s = float(lost / seconds),
                           .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
+  health.has_written = last.disk_bytes > a_second_ago.disk_bytes;
   add_round_trips(health);
   health.working = work_between(first, last);
   health.age_s = std::chrono::duration<float>(std::chrono::steady_clock::now() - began_).count();

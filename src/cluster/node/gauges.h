@@ -46,6 +46,7 @@ class Gauges {
     std::vector<Worker> workers;
     int ticks = 0, held_ticks = 0;
     Activity::Reading disk;
+    std::uint64_t disk_bytes = 0;
     float loop_s = 0;
     struct Trips {
       int all = 0, late = 0;

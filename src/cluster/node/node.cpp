@@ -139,12 +139,12 @@ class Node {
                    },
                .on_restart = [this](int restarts) { follow_restart(restarts); }}),
         disk_(loop_, store_, copies_),
+        dock_(loop_, host_, options.ports, store_.directory(),
+              std::bind_front(&Crew::take_delivery, &crew_)),
         crew_(loop_, zygote,
               {options, directory_.job_name(), options.name, store_.directory(), activity_,
                directory_.closings(), directory_.credentials().key},
               copies_),
-        dock_(loop_, host_, options.ports, store_.directory(),
-              [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); }),
         networks_(open_faster_docks()),
         machine_({mesh_, disk_, crew_}, profile(), store_.hard_state(), stop_in(locks_.front()),
                  std::random_device()(), options.patience.count()),
@@ -233,9 +233,9 @@ class Node {
     std::vector<protocol::NetworkOffer> offers;
     if (!options_.interface.empty()) return offers;
     for (const auto& [link, beacon] : links_to_beacons(directory_, net::links_faster_than(host_))) {
-      const Dock& dock = faster_docks_.emplace_back(
-          loop_, link.host, options_.ports, store_.directory(),
-          [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); });
+      const Dock& dock =
+          faster_docks_.emplace_back(loop_, link.host, options_.ports, store_.directory(),
+                                     std::bind_front(&Crew::take_delivery, &crew_));
       offers.push_back({beacon, link.name, net::speed_of(link), dock.contact()});
     }
     return offers;
@@ -454,9 +454,9 @@ class Node {
   net::Loop loop_;
   Mesh mesh_;
   Disk disk_;
-  Crew crew_;
-  Dock dock_;
+  Dock dock_;  // The crew gives connections back to these as it ends.
   std::list<Dock> faster_docks_;
+  Crew crew_;
   std::vector<protocol::NetworkOffer> networks_;
   protocol::Machine machine_;
   std::optional<net::BackgroundThread> lister_;

@@ -32,9 +32,10 @@ struct Health {
   float late = 0;
   /// The share in which its busiest worker did not wait, in the last iterations that have ended.
   float working = 0;
-  float age_s = 0;  // Of the epoch, when this was read.
+  float age_s = 0;           // Of the epoch, when this was read.
+  bool has_written = false;  // In the last second.
   TESSEL_FIELDS(processors, starved, loop_s, disk_busy, held, written_bytes, round_trip_s, wake_s,
-                lost_per_s, lost_share, still, late, working, age_s)
+                lost_per_s, lost_share, still, late, working, age_s, has_written)
 };
 
 enum class Resource : std::uint8_t { processor, disk, network };

@@ -163,7 +163,9 @@ void Member::take(const Begin& begin) {
     // A majority has the record, so no earlier one can be chosen again.
     from = hard_state_.record->checkpoint;
     hard_state_.record->settle();
-    world_.disk.write_hard_state(hard_state_, once_written([](Disk::Written) {}));
+    // A resumed epoch commits at once, and that says as much (`Record::advance`).
+    if (from.is_start())
+      world_.disk.write_hard_state(hard_state_, once_written([](Disk::Written) {}));
     prune(hard_state_.record->first_attempt);
     gate_ = begin.gate;
     expect_copies();
@@ -362,7 +364,6 @@ void Member::failed(Fault::Kind kind, std::string text) {
   // These are mostly the echo of a failure elsewhere, whose own report would say more.
   if (doubt_) return;
   doubt_ = Doubt{kind, std::move(text)};
-  probe();
 }
 
 void Member::crashed(std::string text, std::int64_t after_line) {
@@ -404,7 +405,8 @@ void Member::tick() {
   for (auto& [peer, age] : pings_) {
     if (++age >= ticks::probe) return send_fault(Fault::Kind::unreachable, {}, peer);
   }
-  if (doubt_ && ++doubt_->age > ticks::doubt && pings_.empty()) {
+  if (doubt_ && ++doubt_->age == ticks::echo) probe();
+  if (doubt_ && doubt_->age > ticks::doubt && pings_.empty()) {
     const bool accuses = doubt_->kind == Fault::Kind::unreachable;
     send_fault(doubt_->kind, doubt_->text,
                accuses ? roster_.seats.at(roster_.partner_of(seat_)).peer : Peer{});

@@ -129,6 +129,12 @@ void Relays::avoid_relay(const Peer& peer, Line& line) {
   dispatch(peer, line, {.number = line.sent});
 }
 
+/// The coordinator calls the machines of a relay that it has lost, and two calls would cross.
+void Relays::await_call(const Peer& peer, Line& line) {
+  line.unacknowledged.push_back({.from = self_, .to = peer, .number = line.sent});
+  line.waited = ticks::silence - ticks::relay;
+}
+
 void Relays::receive(const Peer& from, Message message) {
   const Batch batch(*this);
   if (auto* bundle = std::get_if<Bundle>(&message)) return unpack(from, std::move(*bundle));
@@ -211,7 +217,8 @@ void Relays::lost(const Peer& peer) {
     } else if (line.via == peer) {
       const bool was_used = way_to(other, line) == peer;
       line.via = other;
-      if (was_used) avoid_relay(other, line);
+      if (was_used && line.is_chosen) avoid_relay(other, line);
+      if (was_used && !line.is_chosen) await_call(other, line);
     }
   }
   const auto others = correspondents_.extract(peer);

@@ -86,6 +86,7 @@ class Relays final : public Messenger {
   void post(const Peer& hop, Line& line, Envelope envelope);
   void resend_directly(const Peer& peer, Line& line);
   void avoid_relay(const Peer& peer, Line& line);
+  void await_call(const Peer& peer, Line& line);
 
   void unpack(const Peer& hop, Bundle bundle);
   void open(const Peer& hop, Envelope envelope);

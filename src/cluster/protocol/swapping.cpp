@@ -120,6 +120,10 @@ std::optional<Slowness> Coordinator::judge(const Baseline& baseline,
   if (reply.epoch != epoch_ || !reply.health || now_ - follower.last_reading >= ticks::recent)
     return std::nullopt;
   std::optional<Slowness> slowness = baseline.judge(*reply.health);
+  // In a recovery a newcomer stores its copies while the other disks have nothing to do.
+  if (slowness && slowness->resource == Resource::disk && reply.health->has_written &&
+      !leader()->computing())
+    return std::nullopt;
   if (!slowness || follower.profile.peer != self_ || leader()->is_holder(self_)) return slowness;
   // An idle coordinator is in the way only for a few messages of each save.
   constexpr double kMessagesPerIteration = 4.0 / kShortestInterval;

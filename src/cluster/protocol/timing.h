@@ -37,6 +37,7 @@ inline constexpr int before_advice = 300;  // A pause that lasts this long may b
 inline constexpr int vote = 300;           // For a silent client to accept an epoch.
 inline constexpr int retry = 40;           // Before a machine that failed is tried again.
 inline constexpr int doubt = 5;            // For the real cause of a broken connection to show.
+inline constexpr int echo = 3;             // Then that node tests its links, which takes calls.
 inline constexpr int before_probes = 10;   // All workers have waited so long: test the links.
 inline constexpr int probe = 40;           // For the answer to such a test.
 inline constexpr int stall = 150;          // They have waited so long although the links work.

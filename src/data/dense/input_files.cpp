@@ -102,7 +102,7 @@ void InputFiles::start(job::Inputs saved, Libraries libraries) {
     if (!host_.lists_inputs() || team_.rank() != 0) return;
     for (const auto& [name, input] : host_.known_inputs())
       if (input.kind == Kind::listing) add(input);
-    for (const auto& [name, path] : libraries_)
+    for (const auto& [name, path] : libraries_.paths)
       if (const std::uint64_t hash = files::hash_of(path))
         host_.read_input({.kind = Kind::library, .path = path, .called = name, .hash = hash});
     return;
@@ -160,10 +160,23 @@ bool InputFiles::add(const job::Input& input) {
 }
 
 void InputFiles::check_libraries() {
-  const std::string bytes = from_rank_0(team_, [&] { return encoding::encode(libraries_); });
-  const Libraries first_libraries = encoding::decode<Libraries>(bytes).value();
-  for (const auto& [name, path] : first_libraries)
-    check({.kind = Kind::library, .path = path, .called = name}, 0);
+  const std::string bytes = from_rank_0(team_, [&] { return encoding::encode(libraries_.paths); });
+  const auto first_paths = encoding::decode<decltype(Libraries::paths)>(bytes).value();
+  for (const auto& [name, path] : first_paths) {
+    const job::Input library{.kind = Kind::library, .path = path, .called = name};
+    const auto loaded = libraries_.hashes.find(name);
+    const bool was_loaded = loaded != libraries_.hashes.end();
+    const auto is_the_jobs = [&] {
+      const auto known = inputs_.find(library.name());
+      return was_loaded && known != inputs_.end() && known->second.hash == loaded->second;
+    };
+    if (collectives::max_of_all(team_, std::int64_t{!is_the_jobs()}) == 0) continue;
+    check(library, 0);
+    together(team_, [&] {
+      if (was_loaded && inputs_.contains(library.name()) && !is_the_jobs())
+        throw WorldError(library.description() + " was another when this worker loaded it");
+    });
+  }
 }
 
 files::Location InputFiles::open(const files::Location& location, const std::string& called,
@@ -316,8 +329,8 @@ std::string InputFiles::machine_of(Rank rank) {
 
 std::string InputFiles::path_here(const job::Input& input) const {
   if (input.kind != Kind::library) return input.path;
-  const auto found = libraries_.find(input.name());
-  return found == libraries_.end() ? "" : found->second;
+  const auto found = libraries_.paths.find(input.name());
+  return found == libraries_.paths.end() ? "" : found->second;
 }
 
 /// As the job first found it, if it has been read.

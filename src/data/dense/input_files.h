@@ -34,8 +34,12 @@ namespace tessel::dense {
 /// (`ArrayFiles::test_checksums`).
 class InputFiles {
  public:
-  /// Paths on this machine, by names that are the same on all.
-  using Libraries = std::map<std::string, std::string>;
+  /// By names that are the same on all machines.
+  struct Libraries {
+    std::map<std::string, std::string> paths;
+    /// Of those that this worker had loaded before this epoch, as it has them.
+    std::map<std::string, std::uint64_t> hashes;
+  };
 
   InputFiles(collectives::Team& team, const job::Job& job, job::Host& host)
       : team_(team),

@@ -414,6 +414,13 @@ TEST(Trickle, AShortJobPaysUnderAHundredthAndALongOneAFew) {
   EXPECT_NEAR(time_trickled(resumed, 8), 1.75, 0.25);
 }
 
+TEST(Trickle, AJobThatWillBeLongEarnsItsShareAtOnce) {
+  Trickle trickle;
+  trickle.note_save(1'000'000, 0, 0.01);
+  EXPECT_EQ(trickle.allowance(1, 5), 0);
+  EXPECT_EQ(trickle.allowance(1, 50), trickle.allowance(51));
+}
+
 TEST_F(Copies, AnArchiveThatWasFullIsTriedAgain) {
   const Archive archive(directory_.path / "archive", 4);
   for (int tile = 0; tile < 4; ++tile) set(tile, 0, 50'000);

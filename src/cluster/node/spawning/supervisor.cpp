@@ -72,12 +72,13 @@ void Supervisor::replace(int index, const Zygote::Batch& batch) {
   watch(index, zygote_.replace(index, batch));
 }
 
-void Supervisor::hand(int index, std::span<const FileDescriptor> descriptors) {
+void Supervisor::hand(int index, std::span<const FileDescriptor> descriptors,
+                      const std::string& frame) {
   if (!channels_[index]) return;
   std::vector<int> numbers;
   for (const FileDescriptor& descriptor : descriptors) numbers.push_back(descriptor.get());
   try {
-    net::write_frame(sockets_[index], "", numbers);
+    net::write_frame(sockets_[index], frame, numbers);
   } catch (const WorldError&) {
     ::kill(pids_[index], SIGKILL);  // It is probably dead already. Its end is reported as usual.
   }

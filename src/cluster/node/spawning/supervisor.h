@@ -29,8 +29,8 @@ class Supervisor {
   const std::vector<int>& pids() const { return pids_; }
   /// Does nothing if that worker has gone.
   void answer(int index, const std::string& frame);
-  /// Sends it an empty frame with copies of these. Likewise.
-  void hand(int index, std::span<const FileDescriptor> descriptors);
+  /// Sends it a short frame at once, with copies of these. Likewise.
+  void hand(int index, std::span<const FileDescriptor> descriptors, const std::string& frame = "");
   /// As in Zygote. Nothing more is heard of the old one.
   void replace(int index, const Zygote::Batch& batch);
   /// For the reports.

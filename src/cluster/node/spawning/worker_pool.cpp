@@ -20,6 +20,10 @@ bool WorkerPool::suits(const std::string& job, int count) const {
   return count == batch_.count && job == batch_.order && zygote_.is_alive();
 }
 
+void WorkerPool::warm_up() {
+  for (int index = 0; index < batch_.count; ++index) supervisor_.hand(index, {}, kWarmUp);
+}
+
 void WorkerPool::begin(Call call) {
   supervisor_.number_from(call.first_rank);
   call_ = std::move(call);

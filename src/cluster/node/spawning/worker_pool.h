@@ -17,6 +17,9 @@ class WorkerPool {
   bool suits(const std::string& job, int count) const;
   const std::vector<int>& pids() const { return supervisor_.pids(); }
 
+  /// Has them load the program, long before they are called.
+  void warm_up();
+
   struct Call {
     std::vector<FileDescriptor> shared;  // Each worker gets these.
     int first_rank = 0;

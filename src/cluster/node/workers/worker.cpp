@@ -143,6 +143,17 @@ bool follows(const WorkerOrder& next, const WorkerOrder& last) {
   return !next.from.is_start() && (next.from.epoch == last.epoch || next.from == last.from);
 }
 
+/// So a recovery needs no library from a file server. If it fails, a new process is called instead.
+void warm_up(const job::Job& job, runtime::Retained& retained, const cpu_set_t& all_cores) {
+  // A library may count the cores as it is loaded, and must find no more than a worker gets.
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE && std::ssize(cores) < job.threads; ++core)
+    if (CPU_ISSET(core, &all_cores)) cores.push_back(core);
+  pin_to(cores);
+  if (!retained.load_kernels(job) || has_other_threads()) std::_Exit(0);
+  ::sched_setaffinity(0, sizeof all_cores, &all_cores);
+}
+
 }  // namespace
 
 void run_worker(WorkerStart start) {
@@ -153,7 +164,12 @@ void run_worker(WorkerStart start) {
   for (WorkerOrder last;;) {
     ::pthread_setname_np(::pthread_self(), "tessel-standby");
     std::vector<FileDescriptor> shared;
-    if (!net::read_frame(start.channel.get(), &shared)) return;
+    const std::optional<std::string> word = net::read_frame(start.channel.get(), &shared);
+    if (!word) return;
+    if (*word == kWarmUp) {
+      warm_up(job, retained, all_cores);
+      continue;
+    }
     if (shared.size() != 3) throw WorldError("too many files are open");
     ::pthread_setname_np(::pthread_self(), "tessel-worker");
 

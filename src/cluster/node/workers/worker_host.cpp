@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <future>
 #include <thread>
 
 #include "base/files/fingerprint.h"
@@ -19,27 +18,6 @@ using Seconds = std::chrono::duration<double>;
 
 double seconds(std::chrono::steady_clock::time_point time = std::chrono::steady_clock::now()) {
   return Seconds(time.time_since_epoch()).count();
-}
-
-/// Whoever has the keys can change the answer. A server that hangs is not waited for, since the
-/// directory is examined again before any file is used.
-void expect_private_keys(const WorkerOrder& order) {
-  std::packaged_task look([path = order.job_directory, restarts = order.restarts]() -> std::string {
-    try {
-      if (std::optional<OwnFolder> folder = OwnFolder::find(path); folder && folder->has("keys"))
-        const JobDirectory directory(std::make_shared<const OwnFolder>(std::move(*folder)),
-                                     restarts);
-    } catch (const UserError& error) {
-      return error.what();
-    } catch (const std::runtime_error&) {
-      // It is out of reach, and the recovery does not need it.
-    }
-    return {};
-  });
-  std::future doubt = look.get_future();
-  std::thread(std::move(look)).detach();
-  if (doubt.wait_for(1s) != std::future_status::ready) return;
-  if (const std::string text = doubt.get(); !text.empty()) throw WorldError(text);
 }
 
 }  // namespace
@@ -68,7 +46,6 @@ std::string WorkerHost::address_of(int rank) {
 
 void WorkerHost::load_checkpoint() {
   if (order_.from.is_start()) return;
-  if (rank_ == 0) expect_private_keys(order_);
   tessel::TileRun own = collectives::Ownership(job_.tiles, job_.processes).tiles_of(Rank(rank_));
   wait_until([&] { return board_.copy_is_ready(); }, nullptr);
   std::vector<checkpoint::Origin> origins =
@@ -270,11 +247,18 @@ void WorkerHost::stage(job::Point point, const std::function<job::Snapshot()>& s
   staging_ = {point.iteration, point.iteration - state.passes.last_end, state.passes.last_length, 0,
               snapshot_s_};
   optional_bytes_ = 0;
-  stager_.stage(point, state, *this, trickle_.allowance(snapshot_s_ - seconds(born_)));
+  stager_.stage(point, state, *this,
+                trickle_.allowance(snapshot_s_ - seconds(born_), seconds_left(point.iteration)));
   std::erase_if(printed_by_snapshot_, [&](const auto& one) { return one.first < staged_; });
   printed_by_snapshot_[point] = lines_since(shortcut_.since_base);
   tell_unsaved_lines();
   staged_ = point;
+}
+
+double WorkerHost::seconds_left(std::int64_t iteration) const {
+  const std::int64_t timed = iteration - resumed_at_.iteration - 1;
+  if (timed <= 0 || iteration >= order_.iterations) return 0;
+  return vitals_.iterated_s / double(timed) * double(order_.iterations - iteration);
 }
 
 std::optional<job::Point> WorkerHost::last_saved() const {

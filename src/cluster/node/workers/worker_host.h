@@ -81,6 +81,8 @@ class WorkerHost final : public job::Host, checkpoint::Stager::Node {
   /// Whether its last snapshot is not yet saved. The gate's plan for the next is then void.
   bool is_saving(const protocol::Gate& gate) const { return staged_ > gate.saved_point(); }
   void stage(job::Point point, const std::function<job::Snapshot()>& snapshot);
+  /// At the pace so far, or 0 if the job's length is not known.
+  double seconds_left(std::int64_t iteration) const;
   void choose_state_of_shortcut();
   void add_shortcut(job::Snapshot& state);
   bool has_room_for(std::uint64_t bytes) override;

@@ -28,14 +28,15 @@ struct WorkerOrder {
   bool saves = false, accept_older = false;
   checkpoint::CheckpointId from;
   checkpoint::Epoch epoch;
-  std::string copy;         // The file of this machine's tiles.
-  int workers_on_host = 0;  // That share its memory. Simulated machines have one host.
+  std::string copy;             // The file of this machine's tiles.
+  int workers_on_host = 0;      // That share its memory. Simulated machines have one host.
+  std::int64_t iterations = 0;  // As in protocol::JobTerms.
   job::Changes changes;
   std::vector<protocol::CopySource> sources;  // The other machines that have some of its tiles.
   std::vector<std::vector<int>> cores;        // For each worker, or empty; see cores.h.
   TESSEL_FIELDS(sources, cores, job_name, machine, draft_mark, rows, first_rank, workers, host,
                 rdma, ports, secret, job_directory, restarts, closings, saves, accept_older, from,
-                epoch, copy, workers_on_host, changes)
+                epoch, copy, workers_on_host, iterations, changes)
 };
 
 namespace says {
@@ -147,5 +148,8 @@ inline void tell(int channel, const WorkerMessage& message) {
 /// Other ranks wait so long before they report the program's error. Rank 0 may be about to, and
 /// then the message is always the same. No printed line depends on it.
 inline constexpr std::chrono::milliseconds kTimeForRankZero{1500};
+
+/// What a spare's worker is sent in place of a call.
+inline constexpr char kWarmUp[] = "warm up";
 
 }  // namespace tessel::node
