@@ -34,7 +34,9 @@ inline Division<int64_t> divide_in_lanes(int64_t x, int64_t y) {
     rest -= digit * divisor;
   };
   take(uint64_t(double(rest) * reciprocal));
-  take(uint64_t(double(rest) * reciprocal));
+  const bool has_one_digit = divisor >= 1 << 16;
+  if (!__builtin_constant_p(has_one_digit) || !has_one_digit)
+    take(uint64_t(double(rest) * reciprocal));
   quotient += rest >= divisor;
   rest -= rest >= divisor ? divisor : 0;
   const bool is_negative = (x ^ y) < 0, rounds = is_negative & (rest != 0);
