@@ -133,6 +133,12 @@ void PrivateLoopStep::choose_wavefront() {
     window = count++ == 0 ? shapes_.windows[i] : hull(window, shapes_.windows[i]);
   }
   if (!would_move || !shapes_.stays_inside || !Legs::suit(step_, shapes_.layouts)) return;
+  // Small arrays move in one exchange, sooner than a wave would pass through the tiles in turn.
+  const double kBytesLikeOneHop = threshold<double>(8 << 10, 0);
+  if (shapes_.region.size() >= kernel::kLanes * worker_.team.tiles() &&
+      moved_bytes_ <=
+          kBytesLikeOneHop * double(step_.legs.size()) * std::min(worker_.team.tiles(), 16))
+    return;
   wavefront_.emplace(worker_, step_, shapes_.region, window);
   place();
 }
