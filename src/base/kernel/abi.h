@@ -98,6 +98,10 @@ struct Taker {
   const int64_t* slots;  // Unless there is one state.
   const char* inputs[kMostInputs];
   int64_t taken;
+  /// A table's: for each group of its `states`, whether they are set up. If it `is_crowded`, all
+  /// are.
+  char* ready;
+  bool is_crowded;
 };
 
 /// One call's share of a sweep: the positions low[d] <= p[d] < high[d], which is never empty.
@@ -148,10 +152,10 @@ struct Reducer {
   /// Element i goes into states[slots[i]].
   void (*accumulate_at)(const Context*, char* states, const int64_t* slots, Inputs inputs,
                         int64_t count);
-  /// The same from element `first` on, until one's slot is in a group that is not `ready`. Returns
-  /// where it stopped.
-  int64_t (*accumulate_while_ready)(const Context*, char* states, const int64_t* slots,
-                                    const char* ready, Inputs inputs, int64_t first, int64_t count);
+  /// The same, but it first sets up each group of states that is not `ready`, and may take
+  /// neighbours with one key in lanes. The last group is whole too.
+  void (*accumulate_by_key)(const Context*, char* states, const int64_t* slots, char* ready,
+                            Inputs inputs, int64_t count);
   /// left[slots[i]] = left[slots[i]] followed by right[i].
   void (*combine_at)(const Context*, char* left, const uint16_t* slots, const char* right,
                      int64_t count);

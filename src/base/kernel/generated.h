@@ -174,16 +174,39 @@ inline void hand_over(const Context* context, const Block& block, int64_t filled
     taker->take(context, taker, filled);
 }
 
+/// Whether each taker has a table, and has taken all the elements so far.
+inline bool can_take_from(const Block& block, int64_t filled) {
+  for (const Taker* taker = block.takers; taker != block.takers_end; ++taker)
+    if (!taker->ready || taker->taken != filled) return false;
+  return block.takers != block.takers_end;
+}
+inline void note_taken(const Block& block, int64_t count) {
+  for (Taker* taker = block.takers; taker != block.takers_end; ++taker) taker->taken = count;
+}
+
+// In these two, `keys` is a column, or a function of the place in the strip.
+inline int64_t key_at(const int64_t* keys, int64_t place) { return keys[place]; }
+template <class Keys>
+inline auto key_at(const Keys& keys, int64_t place) -> decltype(keys(place)) {
+  return keys(place);
+}
+
 /// Whether a strip's keys may all be one.
-inline bool may_be_run(const int64_t* keys) {
-  return ((keys[kStrip / 4] ^ keys[0]) | (keys[kStrip / 2] ^ keys[0]) |
-          (keys[3 * kStrip / 4] ^ keys[0]) | (keys[kStrip - 1] ^ keys[0])) == 0;
+template <class Keys>
+inline bool may_be_run(const Keys& keys) {
+  const int64_t first = key_at(keys, 0);
+  if (key_at(keys, kStrip - 1) != first) return false;
+#pragma GCC unroll 1
+  for (int j = kStrip / 4; j < kStrip; j += kStrip / 4)
+    if (key_at(keys, j) != first) return false;
+  return true;
 }
 
 /// Whether most of a strip's keys are the one before, as sorted keys are.
-inline bool has_segments(const int64_t* keys) {
+template <class Keys>
+inline bool has_segments(const Keys& keys) {
   int repeats = 0;
-  for (int j = 0; j < kStrip; j += kStrip / 8) repeats += keys[j] == keys[j + 1];
+  for (int j = 0; j < kStrip; j += kStrip / 8) repeats += key_at(keys, j) == key_at(keys, j + 1);
   return repeats >= 6;
 }
 
@@ -537,10 +560,14 @@ inline T nonzero(Checker& checker, int64_t check, T x) {
   return x;
 }
 
+/// With two comparisons, GCC 12 does not vectorise the loop around this.
+inline bool is_within(int64_t x, int64_t low, int64_t high) {
+  return uint64_t(x) - uint64_t(low) < uint64_t(max(low, high)) - uint64_t(low);
+}
+
 template <class Checker>
 inline int64_t within(Checker& checker, int64_t check, int64_t x, int64_t low, int64_t high) {
-  // With two comparisons, GCC 12 does not vectorise the loop around this.
-  const bool holds = uint64_t(x) - uint64_t(low) < uint64_t(max(low, high)) - uint64_t(low);
+  const bool holds = is_within(x, low, high);
   checker.require(holds, check, x, low, high);
   return holds ? x : low;
 }

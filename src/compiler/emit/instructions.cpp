@@ -49,7 +49,43 @@ class Speller {
                        limit.slack);
   }
 
+  /// A bounds check that has an instruction of its own leaves the loop if it fails.
+  std::string spell_for_scalar_loop(const loops::Code& code) {
+    std::string lines;
+    for (auto next = code.begin(); next != code.end(); ++next) {
+      const auto first = next;
+      next = std::find_if(first, code.end(), [](const loops::Instruction& one) {
+        return one.as<loops::Let>() && one.as<loops::Let>()->value.op == Op::within;
+      });
+      lines += spell(loops::Code(first, next));
+      if (next == code.end()) break;
+      const std::vector<Expr>& parts = next->as<loops::Let>()->value.operands;
+      lines += fmt::format(
+          "const int64_t {0} = {1};\nif (!tk::is_within({0}, {2}, {3})) [[unlikely]] break;\n",
+          value(*next->result), value(parts[0]), value(parts[1]), value(parts[2]));
+    }
+    return lines;
+  }
+
+  KeyedText::Step spell(const loops::KeyedLoop::Step& step, const loops::Code& for_key) {
+    const Reduction& use = writer_.program.reductions[step.reduction];
+    const tree::Reduction& steps = writer_.program.source.reductions[use.declaration];
+    note_variables_of(use);
+    KeyedText::Step text{step.reduction, value(step.key), "", spell(for_key)};
+    for (std::size_t i = 0; i < step.inputs.size(); ++i)
+      text.inputs += writer_.type_of(steps.inputs[i]) == Type::boolean()
+                         ? ", tk::as_flag(" + value(step.inputs[i]) + ")"
+                         : ", " + value(step.inputs[i]);
+    return text;
+  }
+
  private:
+  void note_variables_of(const Reduction& use) {
+    const auto& globals = writer_.effects.of(use.declaration).variables.read;
+    text_.variables.insert(globals.begin(), globals.end());
+    text_.variables.insert(use.parameters.begin(), use.parameters.end());
+  }
+
   std::string mask_of(const loops::Instruction& of) { return of.mask ? value(*of.mask) : ""; }
 
   std::string value(const Expr& expr) {
@@ -130,9 +166,7 @@ class Speller {
 
   std::string spell(const loops::Accumulate& accumulate) {
     const Reduction& use = writer_.program.reductions[accumulate.reduction];
-    const auto& globals = writer_.effects.of(use.declaration).variables.read;
-    text_.variables.insert(globals.begin(), globals.end());
-    text_.variables.insert(use.parameters.begin(), use.parameters.end());
+    note_variables_of(use);
 
     const std::string state = fmt::format("lanes{}", accumulate.lanes);
     std::vector<std::string> inputs;
@@ -185,16 +219,17 @@ class Speller {
   bool is_masked_ = false;  // The instruction in hand.
 };
 
-/// The instructions that lead to one local.
-loops::Code slice_for(const loops::Code& code, const Expr& local) {
+/// The instructions that lead to a value.
+loops::Code slice_for(const loops::Code& code, const Expr& wanted) {
   loops::Code slice;
-  std::set<std::uint32_t> needed{local.id};
+  std::set<std::uint32_t> needed;
+  const auto note = [&](const Expr& part) {
+    if (part.op == Op::variable) needed.insert(part.id);
+  };
+  walk(wanted, note);
   for (loops::Instruction instruction : code | std::views::reverse) {
     if (!instruction.result || !needed.contains(instruction.result->id)) continue;
-    for (const Expr* value : values_of(instruction))
-      walk(*value, [&](const Expr& part) {
-        if (part.op == Op::variable) needed.insert(part.id);
-      });
+    for (const Expr* value : values_of(instruction)) walk(*value, note);
     instruction.remembered_along = 0;
     slice.insert(slice.begin(), std::move(instruction));
   }
@@ -268,6 +303,15 @@ NestText spell(Writer& writer, const Region& region, const Operands& operands,
     text.interior = speller.spell(interior->per_index);
     for (const loops::Limit& limit : interior->limits) text.interior_limits += speller.spell(limit);
     text.interior_spares_gathers = interior->spares_gathers;
+  }
+  if (const auto& keyed = nest.keyed) {
+    KeyedText loop{keyed->has_ramps ? speller.spell(keyed->per_index)
+                                    : speller.spell_for_scalar_loop(keyed->per_index),
+                   {},
+                   keyed->has_ramps};
+    for (const loops::KeyedLoop::Step& step : keyed->steps)
+      loop.steps.push_back(speller.spell(step, slice_for(keyed->per_index, step.key)));
+    text.keyed = std::move(loop);
   }
   text.variables.erase(text.variables.lower_bound(VariableId(pipeline.first_local)),
                        text.variables.end());

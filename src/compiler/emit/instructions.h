@@ -1,5 +1,6 @@
 #pragma once
 
+#include "compiler/emit/keyed_loop.h"
 #include "compiler/emit/operands.h"
 #include "compiler/emit/reducers.h"
 #include "compiler/loops/nest.h"
@@ -24,6 +25,7 @@ struct NestText {
   std::vector<std::vector<std::string>> inputs;
   std::optional<loops::CallInLanes> call;  // `per_index` computes only its operands.
   std::string interior, interior_limits;   // As in loops::Interior, if there is one.
+  std::optional<KeyedText> keyed;
   /// Where this is in scope, the remembered values of `piece_size` positions from `piece` on
   /// are looked up.
   std::string recall;

@@ -35,15 +35,18 @@ class NestWriter {
   enum class Checks { as_they_come, by_row, speculative_stores, outside_rows };
 
   std::string write(Checks checks) const {
-    std::string code = open_loops(last_, checks == Checks::as_they_come ? ""
-                                         : short_row_ ? fmt::format("length = {};\n", *short_row_)
-                                                      : join_rows());
-    code += "{\n" + start_row() + nest_.per_row + "{\n" + recall_row() + narrow_row() +
-            row(checks) + "}\n";
-    for (std::uint32_t i : nest_.columns) code += fmt::format("c{} += length;\n", i);
-    code += "filled += length;\n";
-    for (int d = 0; d <= last_; ++d) code += "}\n";
-    return code;
+    if (!nest_.keyed || checks == Checks::as_they_come) return each_row(checks, row(checks));
+    const std::string at_x = index(last_, fmt::format("low{} + x", last_));
+    if (!nest_.keyed->has_ramps)
+      return each_row(
+          checks,
+          take_one_by_one(writer_, *nest_.keyed, at_x, prefetches("tk::kStrip")) + row(checks));
+    return fmt::format(
+        "if (tk::can_take_from(*block, 0)) {{\n{}{}tk::note_taken(*block, filled);\n}}\nelse "
+        "{{\n{}}}\n",
+        borrow_tables(*nest_.keyed),
+        each_row(checks, take_ramps(writer_, *nest_.keyed, at_x, prefetches("tk::kStrip"))),
+        each_row(checks, row(checks)));
   }
 
   /// An operand can be addressed from its leader's pointer (see `find_leaders`) only if both have
@@ -68,6 +71,18 @@ class NestWriter {
   }
 
  private:
+  std::string each_row(Checks checks, const std::string& work) const {
+    std::string code = open_loops(last_, checks == Checks::as_they_come ? ""
+                                         : short_row_ ? fmt::format("length = {};\n", *short_row_)
+                                                      : join_rows());
+    code += fmt::format("{{\nk.move_to({0}, low{0});\n", last_) + start_row() + nest_.per_row +
+            "{\n" + recall_row() + narrow_row() + work + "}\n";
+    for (std::uint32_t i : nest_.columns) code += fmt::format("c{} += length;\n", i);
+    code += "filled += length;\n";
+    for (int d = 0; d <= last_; ++d) code += "}\n";
+    return code;
+  }
+
   std::string open_loops(int count, const std::string& new_bounds = "") const {
     std::string code = writer_.load(nest_.variables) + set_up() + new_bounds;
     for (int d = 0; d <= last_; ++d) code += fmt::format("k.move_to({0}, low{0});\n", d);

@@ -13,6 +13,7 @@
 
 #include <algorithm>
 
+#include "compiler/emit/keyed_loop.h"
 #include "compiler/emit/loops_in_lanes.h"
 #include "compiler/ir/columns.h"
 #include "compiler/ir/constants.h"
@@ -174,12 +175,11 @@ class ReducerWriter {
     return info;
   }
 
-  void add(const char* name, const char* parameters, const std::string& body,
-           const char* result = "void") {
+  void add(const char* name, const char* parameters, const std::string& body) {
     const auto needed = with_globals(writer_, use_.declaration, use_.parameters);
     functions_ += fmt::format(
-        "static {} {}(const tk::Context* context, {}) {{\ntk::Checked k{{context}};\n{}{}}}\n",
-        result, name, parameters, writer_.load({needed.begin(), needed.end()}), body);
+        "static void {}(const tk::Context* context, {}) {{\ntk::Checked k{{context}};\n{}{}}}\n",
+        name, parameters, writer_.load({needed.begin(), needed.end()}), body);
     members_ += fmt::format(".{0} = reducer{1}::{0},\n", name, id_.value);
   }
 
@@ -316,21 +316,6 @@ class ReducerWriter {
         "*(State*)states = *(const State*)memory;\n");
   }
 
-  /// GCC would pack the fields of a state into one vector to store them. Each would then wait for
-  /// the slowest, and the next element with the same key for all.
-  std::string take_at(const std::string& slot) const {
-    const std::string place = fmt::format("((State*)states)[{}]", slot);
-    const Type& state = writer_.type_of(reduction_.state);
-    if (state.fields.size() < 3 || !std::ranges::all_of(state.fields, &Type::is_scalar) || !flat_ ||
-        sifting_test(reduction_))
-      return step("accumulate_alone", place + inputs("i"));
-    std::string code = fmt::format("State& place = {};\nState state = place;\n", place) +
-                       step("accumulate_alone", "state" + inputs("i"));
-    for (const auto& [path, type] : scalars_of(state))
-      code += fmt::format("(volatile {0}&)place{1} = state{1};\n", writer_.type(type), path);
-    return code;
-  }
-
   /// Takes the elements from `i` to `end`. While the key stays the same its state is in registers,
   /// which changes no bit. `on_new_key` comes before that is loaded.
   std::string take_segments(const std::string& on_new_key) const {
@@ -344,33 +329,30 @@ class ReducerWriter {
 
   /// Neighbours often have one key, as a row's elements or sorted data do. One by one, each would
   /// wait for the one before. So a long run goes into lanes, and meets the key's state once.
-  std::string take_while_ready() const {
-    const std::string unless_ready =
-        "if (!ready[slot / tk::kKeysPerGroup]) [[unlikely]] return i;\n";
+  std::string take_by_key() const {
+    const std::string unless_ready = make_ready(writer_, id_, "slot");
     std::string one_by_one = fmt::format(
         "#pragma GCC unroll {}\nfor (; i < end; ++i) {{\nconst uint64_t slot = slots[i];\n{}{}}}\n",
-        flat_ ? 4 : 1, unless_ready, take_at("slot"));
+        flat_ ? 4 : 1, unless_ready, take_at(writer_, id_, "slot", inputs("i")));
     if (flat_)
       one_by_one.insert(0, "if (end - i >= tk::kStrip && tk::has_segments(slots + i))\n" +
                                take_segments(unless_ready));
-    if (!takes_runs())
-      return "int64_t i = first;\nconst int64_t end = count;\n" + one_by_one + "return count;\n";
+    if (!takes_runs(writer_.program, id_))
+      return "int64_t i = 0;\nconst int64_t end = count;\n" + one_by_one;
     const Lanes lanes(writer_, id_);
     return fmt::format(
-        "for (int64_t i = first; i < count;) {{\n"
+        "for (int64_t i = 0; i < count;) {{\n"
         "const int64_t run = tk::length_of_run<{least}>(slots + i, count - i), end = "
         "tk::min<int64_t>(i + tk::kStrip, count);\n"
-        "if (run == 0 || !ready[slots[i] / tk::kKeysPerGroup]) {{\n{one_by_one}continue;\n}}\n"
-        "State& total = ((State*)states)[slots[i]];\n{type} lanes;\n{{\n{open}}}\n"
-        "for (const int64_t stop = i + run; i < stop; i += tk::kLanes)\n{fill}{close}}}\nreturn "
-        "count;\n",
+        "if (run == 0) {{\n{one_by_one}continue;\n}}\nconst uint64_t slot = slots[i];\n{ready}"
+        "State& total = ((State*)states)[slot];\n{type} lanes;\n{{\n{open}}}\n"
+        "for (const int64_t stop = i + run; i < stop; i += tk::kLanes)\n{fill}{close}}}\n",
         "least"_a = shortest_line_for_lanes(writer_.program.source, reduction_),
-        "one_by_one"_a = one_by_one, "type"_a = writer_.type(lanes.type()), "open"_a = lanes.open(),
+        "one_by_one"_a = one_by_one, "ready"_a = unless_ready,
+        "type"_a = writer_.type(lanes.type()), "open"_a = lanes.open(),
         "fill"_a = each_lane(lanes.accumulate("lanes", inputs("i + l"))),
         "close"_a = lanes.close_by_halves());
   }
-
-  bool takes_runs() const { return flat_ && reduction_.commutative && !sifting_test(reduction_); }
 
   void add_taker(plan::Reduction& info) {
     const bool is_keyed = use_.form == Reduction::Form::keyed && use_.strands.empty();
@@ -378,10 +360,8 @@ class ReducerWriter {
                       updates_densely(writer_.program.source, reduction_)))
       return;
     info.only_counts = is_keyed && only_counts(writer_.program.source, reduction_);
-    std::string take =
-        is_keyed ? take_at("slots[i]") : step("accumulate", "*(State*)states" + inputs("i"));
-    if (info.only_counts)
-      take = step("count", "counts + slots[i] * (sizeof(State) / 8)" + inputs("i"));
+    const std::string take = is_keyed ? take_or_count(writer_, id_, "slots[i]", inputs("i"))
+                                      : step("accumulate", "*(State*)states" + inputs("i"));
     const auto mask = mask_of(reduction_);
     const std::string segments =
         is_keyed && flat_ && !mask && !info.only_counts
@@ -399,15 +379,17 @@ class ReducerWriter {
                               : flat_          ? 4
                                                : 1);
     add("take_strips", "tk::Taker* taker, int64_t filled",
-        fmt::format("char* const states = taker->states;\n"
-                    "uint32_t* const counts = taker->counts;\n"
-                    "const int64_t* const slots = taker->slots;\n"
-                    "const Inputs inputs = taker->inputs;\n{}"
-                    "int64_t first = taker->taken;\n"
-                    "for (; first + tk::kStrip <= filled{}; first += tk::kStrip)\n"
-                    "{}{}}}\ntaker->taken = first;\n",
-                    columns(), takes_runs() && !mask ? " && !tk::may_be_run(slots + first)" : "",
-                    each_element, take));
+        fmt::format(
+            "char* const states = taker->states;\n"
+            "uint32_t* const counts = taker->counts;\n"
+            "const int64_t* const slots = taker->slots;\n"
+            "const Inputs inputs = taker->inputs;\n{}"
+            "int64_t first = taker->taken;\n"
+            "for (; first + tk::kStrip <= filled{}; first += tk::kStrip)\n"
+            "{}{}}}\ntaker->taken = first;\n",
+            columns(),
+            takes_runs(writer_.program, id_) && !mask ? " && !tk::may_be_run(slots + first)" : "",
+            each_element, take));
   }
 
   bool updates_little() const {
@@ -416,11 +398,10 @@ class ReducerWriter {
 
   void add_keyed() {
     add("accumulate_at", "char* states, const int64_t* slots, Inputs inputs, int64_t count",
-        columns() + each(take_at("slots[i]")));
-    add("accumulate_while_ready",
-        "char* states, const int64_t* slots, const char* ready, Inputs inputs, int64_t first, "
-        "int64_t count",
-        columns() + take_while_ready(), "int64_t");
+        columns() + each(take_at(writer_, id_, "slots[i]", inputs("i"))));
+    add("accumulate_by_key",
+        "char* states, const int64_t* slots, char* ready, Inputs inputs, int64_t count",
+        columns() + take_by_key());
   }
 
   Writer& writer_;

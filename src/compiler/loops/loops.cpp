@@ -39,7 +39,7 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep,
       hoist_invariants(program, sweep.region.rank(), pipeline, nest);
       nest.span = tasks[0].span;
     }
-    std::vector<Nest>& nests = stage++->nests;
+    std::vector<Nest>& nests = stage->nests;
     share_subexpressions(pipeline, nests.front());
     straighten(program, pipeline, nests.front());
     // Those two change how many conditions an operation is under. The rest must not.
@@ -59,6 +59,7 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep,
     }
     for (Nest& nest : nests) nest.span = tasks[0].span;
     nests.back().has_takers = has_takers;
+    take_keys_in_loop(program, sweep.region, pipeline, *stage++);
   }
   return pipeline;
 }

@@ -45,6 +45,10 @@ void remember_rows(const ir::Program& program, int rank, unsigned visited, Pipel
 void find_interior(const ir::Program& program, const ir::Region& region, Nest& nest,
                    const std::optional<Expr>& true_within_limits);
 
+/// Finds the `keyed` loop of the stage's last nest, if vectors would not repay the columns.
+void take_keys_in_loop(const ir::Program& program, const ir::Region& region, Pipeline& pipeline,
+                       Stage& stage);
+
 /// Stops the process if the pass has taken an operation that needs a guard out of a mask or a
 /// condition.
 void verify_guards(const ir::Program& program, const Nest& before, std::span<const Nest> after,

@@ -88,11 +88,28 @@ struct Interior {
   bool spares_gathers = false;
 };
 
+/// The same work one index at a time, with the steps of its reductions by key in place of their
+/// columns. It serves where the runtime lends each a table with a place for every key.
+struct KeyedLoop {
+  /// One for each kernel::Taker, in order.
+  struct Step {
+    ir::ReductionId reduction;
+    Expr key;
+    std::vector<Expr> inputs;
+  };
+  Code per_index;
+  std::vector<Step> steps;
+  /// Each key rises by one along the row, as in `sums[label[i], j] += x`. No two indices then meet,
+  /// so the loop runs in vectors after all.
+  bool has_ramps = false;
+};
+
 /// No index depends on another, so they may run in any order, or side by side.
 struct Nest {
   Code per_call, per_row, per_index;
   std::vector<Limit> limits;  // A row has nothing to do beyond these.
   std::optional<Interior> interior;
+  std::optional<KeyedLoop> keyed;
   /// If rows are short and cannot be joined, the length that nearly all blocks will give them.
   std::optional<std::int64_t> short_row;
   bool has_takers = false;  // It completes columns that a kernel::Taker may be waiting for.

@@ -59,6 +59,13 @@ std::string print(const ir::Program& program, const Pipeline& pipeline) {
       add_limits("only where", nest.limits);
       if (nest.short_row) text += fmt::format("    rows have {} indices\n", *nest.short_row);
       add("for each index", nest.per_index);
+      if (nest.keyed) {
+        add(nest.keyed->has_ramps ? "or, with consecutive keys" : "or, one by one",
+            nest.keyed->per_index);
+        for (const auto& [reduction, key, inputs] : nest.keyed->steps)
+          text += fmt::format("      accumulate {} ({}) at {}\n", ir::print(program, reduction),
+                              ir::print(program, inputs), ir::print(program, key));
+      }
       if (!nest.interior) continue;
       add("or, in the interior", nest.interior->per_index);
       add_limits("which is where", nest.interior->limits);

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/copying.h"
+#include "base/rounding.h"
 #include "data/reductions/table.h"
 
 namespace tessel::reductions {
@@ -45,7 +46,7 @@ class FullTable : public StateTable {
                        std::min(kGroup, bins_->keys() - group * kGroup));
     ready_[group] = true;
   }
-  const char* ready() const { return ready_.data(); }
+  char* ready() { return ready_.data(); }
 
  private:
   /// Listing a key costs about as much time as sending and combining this many bytes.
@@ -113,7 +114,7 @@ class DirectTable : public FullTable {
   Kind kind() const override { return Kind::direct; }
 
   void begin(const Operation& operation, const Shape& shape) override {
-    memory_.reserve(shape.bins->keys() * operation.state_bytes());
+    memory_.reserve(round_up(shape.bins->keys(), kGroup) * operation.state_bytes());
     // With so many elements, setting up every state costs less than asking if each is ready.
     constexpr std::int64_t kElementsPerKey = 8, kBytesPerElement = 4;
     const std::int64_t keys = shape.bins->keys(), bytes = keys * operation.state_bytes();
@@ -131,7 +132,8 @@ class DirectTable : public FullTable {
   bool lend(kernel::Taker& taker) override {
     taker.states = memory_.data();
     taker.counts = counts();
-    return is_crowded_;
+    taker.ready = ready();
+    return taker.is_crowded = is_crowded_;
   }
 
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
@@ -142,11 +144,8 @@ class DirectTable : public FullTable {
 
   void add(const Operation& operation, const Elements& elements,
            const std::int64_t* keys) override {
-    for (std::int64_t done = 0;; make_ready(operation, keys[done] / kGroup)) {
-      done = operation.reducer->accumulate_while_ready(
-          operation.context, memory_.data(), keys, ready(), elements.inputs, done, elements.count);
-      if (done == elements.count) return;
-    }
+    operation.reducer->accumulate_by_key(operation.context, memory_.data(), keys, ready(),
+                                         elements.inputs, elements.count);
   }
 
  private:

@@ -41,7 +41,8 @@ class KeyedReduction {
   /// The Group action. `keys` are row-major positions in the target, or null for a strand.
   void add(const kernel::Context& context, TileId tile, const Elements& elements,
            const std::int64_t* keys);
-  /// Gives the taker the tile's states, if there is one for every key. Returns whether it did.
+  /// Gives the taker the tile's table, if it has a place for every key. Returns whether it is
+  /// crowded.
   bool lend(TileId tile, kernel::Taker& taker);
   /// Along dimensions: a state for each key in the tile's box, in the target's row-major order.
   char* states(TileId tile);

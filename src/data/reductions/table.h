@@ -34,7 +34,7 @@ class StateTable {
   virtual void begin(const Operation& operation, const Shape& shape) = 0;
   /// Not for a box, whose `states` a kernel updates in place.
   virtual void add(const Operation&, const Elements&, const std::int64_t* /*keys*/) {}
-  /// Gives the taker its states, if there is one for every key. Returns whether it did.
+  /// Gives the taker its states, if there is a place for every key. Returns whether all are set up.
   virtual bool lend(kernel::Taker&) { return false; }
   virtual char* states() { return nullptr; }
   /// Appends its states as pieces with no source or reduction yet. If two are for one bin, no

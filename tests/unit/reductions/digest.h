@@ -53,12 +53,15 @@ inline reductions::Operation digest_operation() {
           [](const Context*, char* states, const int64_t* slots, Inputs inputs, int64_t count) {
             for (int64_t i = 0; i < count; ++i) at(states, slots[i]).add(value(inputs, i));
           },
-      .accumulate_while_ready =
-          [](const Context*, char* states, const int64_t* slots, const char* ready, Inputs inputs,
-             int64_t i, int64_t count) {
-            for (; i < count && ready[slots[i] / kernel::kKeysPerGroup]; ++i)
+      .accumulate_by_key =
+          [](const Context*, char* states, const int64_t* slots, char* ready, Inputs inputs,
+             int64_t count) {
+            constexpr int kGroup = kernel::kKeysPerGroup;
+            for (int64_t i = 0; i < count; ++i) {
+              if (!std::exchange(ready[slots[i] / kGroup], true))
+                std::fill_n(&at(states, slots[i] / kGroup * kGroup), kGroup, Digest());
               at(states, slots[i]).add(value(inputs, i));
-            return i;
+            }
           },
       .combine_at =
           [](const Context*, char* left, const std::uint16_t* slots, const char* right,
