@@ -28,8 +28,9 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [One field, or all](one-field-or-all.md) | One rule refuses what could be meant for either, and replaces the code that followed an index through calls |
 | [Names and fields, once](names-and-fields-once.md) | Names are resolved to ids once. A formula is typed once, and then expanded for each field |
 | [Derivatives](derivatives.md) | `adjoint` and `with_gradient` turn a checked tree into another; about 1.1 times the hand-written time |
-| [Catalogues](catalogues.md) | Names and times are records of integers, and sorting is in the library; under twice pandas' time |
+| [Catalogues](catalogues.md) | Names and times are records of integers, and sorting is a sample sort in the runtime; about twice pandas' time |
 | [Larger small matrices](larger-small-matrices.md) | Cholesky in panels, and reflections for eigenvalues. Also a preconditioner for `lbfgs` |
+| [Seeing inside an `each`](seeing-inside-an-each.md) | Members' lines in the profile and in the status. Also names through a solver, and `dot` of a bare key |
 
 ## The compiler
 | Entry | Outcome |

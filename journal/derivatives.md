@@ -35,6 +35,22 @@ Single runs of programs that it was not tuned to:
 | Rays through a table, in a function for each element | 0.28 s | 0.046 for the forward code alone |
 | A user's soft maximum of 2 million | 0.56 s, 442 MB | 0.007 for the forward code alone. **The worst case** |
 
+**After a kill.** The 3-D gradient, at 48³ on two simulated machines, had a worker killed twice, and resumed at iterations 88 and 156 of 210. Its gradient had the calm run's bytes. So had the viscoacoustic one, with four shots of 20,000 steps on a made-up survey of 90 by 60, and two kills inside members.
+
+## A general reduction by two scans: it lost
+By the laws, a result is `finalize(before, element, after)` for any element. With the two states held, the sum of that over the elements has the whole gradient, so two scans and one pass can replace the log n rounds of pairs.
+[It was built](patches/gradient-between-states.patch), and gave the right gradients. For the soft maximum of 2 million, in processor time on one process (single runs on a loaded machine):
+
+| | Seconds a gradient | Memory |
+|---|--:|--:|
+| The forward code alone | about 0.012 | 28 MB |
+| Pairs, as now | 0.80 | 534 MB |
+| Two scans, with the element's function written out as a formula | 1.3 | 139 MB |
+| Two scans, and that function's pullback | 0.87 | 139 MB |
+
+The wrong guess was that the rounds cost the time. The forward code runs in eight lanes, and a scan cannot, so the two scans alone take 14 forward runs. The rest is the derivative of `combine`.
+As a formula, `max` split it into four stores, and each computed the exponentials again. The pullback was not profiled. Pairs would also have had to stay, for adjoints and for active parameters.
+
 ## Wrong guesses
 - That the tape's length could be chosen from counts of arrays. A recursive filter has a small state and a long trip: sized by bytes at run time, it went from 278 MB to 80.
 - That the compiler would store what is derived as it does a person's arrays. It took snapshots and adjoints, which are stored to in parts, for sparse. They are now declared dense.
@@ -44,7 +60,7 @@ Single runs of programs that it was not tuned to:
 The referee (`tests/derivatives`) ran 400 linear and 700 smooth functions in the interpreter, and 38 compiled. During the work it found adjoints of outer scratch arrays that were never declared, and a copy that was forwarded by a stale id.
 
 ## What to do next
-- A reduction that neither picks nor adds is spelled out as whole arrays of states. One pass of states for each tile, and a backward pass inside it, would bring it near five forward runs.
+- A reduction that neither picks nor adds still takes about 70 forward runs. First make the pullback of a function of scalars free of branches and of repeated work, so that it runs in lanes. Then try pairs and the scans again.
 - The adjoint of a sparse matrix *that depends on the argument* is dense. It should have the matrix's pattern.
 - Trilinear sampling gives eight scatters, which could be one.
 - The referee has no `f32` and no complex numbers; only hand-made tests do.

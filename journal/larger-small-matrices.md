@@ -10,11 +10,8 @@ Calling LAPACK was ruled out, since its bits depend on the processor. Both stay 
 | `symmetric_eigen` | Reflections and QL above 32 rows, on whole rows. It loses Jacobi's accuracy for the least eigenvalues | 0.015, 0.057, 0.028 s | 0.004 to 0.006 |
 
 Tessel's times include filling the matrix. The target was five times SciPy's, and these runs lie on both sides of it. Debian's SciPy, run in turn with them, took about 5 s and 0.02.
+A later check, again under load, was within the target: `cholesky` 0.64 to 0.72 s against 0.17 to 0.31, and `symmetric_eigen` 0.011 to 0.016 against 0.005 to 0.021. That was three runs of each, a minute apart, with conda-forge's SciPy on four threads.
 
 `lbfgs` scales its preconditioner by the newest pair, as it did the identity. That scale is the old one times a ratio, which is exactly 1 without a preconditioner. It costs one more round an iteration.
 
-## What to do next
-- An untyped function that is passed to `cg_many` gets the solver's names for its dimensions, so `fn(r) = r / diagonal` is refused. A way in: let a library function's generic region remember the caller's name, as part of the instance's key,
-  and have `match_by_names` try those names only when it would otherwise refuse. Passing the names themselves would change programs that work.
-- `explain --input` still guesses the sizes of inputs. `interpret::foresee_arrays` already reads them; `compiler::Sizes` does not ask it.
-- `--profile` does not show the lines inside an `each`, nor `status` each member's progress.
+The other small gaps of that list are in [seeing-inside-an-each.md](seeing-inside-an-each.md).

@@ -68,6 +68,8 @@ Users' own reductions were the chief cost in none of the nine. The cliffs are **
 
 ## What the manual left unclear
 
+All five have since been mended, in the message, the manual or the design.
+
 - One spelling was refused: `[r in Readings] w = ... dot(green[r], tensor[event])`. The bare `event` makes `dot` a reduction over all readings, and the message is about `conj` of an `f64[6]`, in the library. `tensor[event[r]]` works, but nothing suggests it.
 - `performance.md` says nothing of what `sort` and `argsort` cost.
 - It says that a mask on ragged rows "costs nothing for the indices beyond them". That did not hold where the rows and columns are one region of a million.
@@ -77,4 +79,4 @@ Users' own reductions were the chief cost in none of the nine. The cliffs are **
 ## Next
 
 Run `studies` once on the new loops, before anyone tunes for it, and add that column here. Their causes are now known, so the test of programs that nobody has seen needs twelve others.
-Sorting needs work of its own: neither footprints nor inner loops will mend it.
+Sorting has since become [a step of the runtime](catalogues.md#sorting-is-a-step-of-the-runtime).

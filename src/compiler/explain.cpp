@@ -406,6 +406,7 @@ class Explainer {
                                ? "the result stays transposed"
                                : "two transposes"));
         },
+        [&](const Sort& s) { tell("sort " + name(s.source) + ": one exchange of its elements"); },
         [&](const Renumber& s) {
           if (s.kind == Renumber::Kind::begin)
             tell("renumber the mesh of " + name(s.arrays[0].array) + ", if it is in no order");

@@ -5,6 +5,7 @@
 #include "compiler/ir/constants.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
+#include "compiler/ir/walk.h"
 
 namespace tessel::compiler {
 
@@ -12,8 +13,8 @@ using namespace ir;
 
 Sizes::Sizes(const Program& program, const Settings& settings) : program_(program) {
   for (const Parameter& parameter : program.parameters) {
-    const auto setting = settings.find(program.source.variables[parameter.given].name);
-    const std::string text = setting == settings.end() ? "" : setting->second;
+    const auto setting = settings.parameters.find(program.source.variables[parameter.given].name);
+    const std::string text = setting == settings.parameters.end() ? "" : setting->second;
     std::int64_t value = 0;
     std::from_chars(text.data(), text.data() + text.size(), value);
     if (text.empty() && parameter.declared.required) continue;
@@ -21,6 +22,13 @@ Sizes::Sizes(const Program& program, const Settings& settings) : program_(progra
     if (program.source.variables[parameter.given].type == Type::integer())
       values_[parameter.given] = integer(value);
   }
+  for_each_statement(program, [&](const Statement& statement) {
+    const auto* measure = statement.as<Measure>();
+    if (!measure || !settings.measure) return;
+    if (const auto extent = settings.measure(measure->file, program.arrays[measure->array].info,
+                                             measure->dimension))
+      values_[measure->result] = integer(*extent);
+  });
   for (const auto& [id, definition] : definitions(program)) {
     Expr value = resolved(definition);
     // A region may name the one before it several times, so a chain of them would grow without

@@ -1,6 +1,7 @@
 // How large a program's regions are likely to be, before it runs.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
@@ -8,10 +9,15 @@
 
 namespace tessel::compiler {
 
-using Settings = std::map<std::string, std::string>;  // Parameters' values, as the user wrote them.
+/// What the command line tells of a run.
+struct Settings {
+  std::map<std::string, std::string> parameters;  // Their values, as the user wrote them.
+  /// The extent of an array's dimension in its file, if that can be told.
+  std::function<std::optional<std::int64_t>(const tree::File&, const plan::Array&, int)> measure;
+};
 
-/// Follows the definitions of regions back to the parameters. Where a size depends on anything
-/// else, such as an input, it guesses. So it suits advice, and no decision that could change a
+/// Follows the definitions of regions back to the parameters and the inputs' shapes. Where a size
+/// depends on anything else, it guesses. So it suits advice, and no decision that could change a
 /// result.
 class Sizes {
  public:

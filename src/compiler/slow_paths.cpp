@@ -185,6 +185,10 @@ class Pricer {
     pay(kSortedElement * sizes_.size(program_.arrays[transform.source].region));
   }
 
+  void price(const Sort& sort, Span) {
+    pay(kSortedElement * sizes_.size(program_.arrays[sort.source].region));
+  }
+
   void price(const PrivateLoop& loop, Span) {
     price_step();
     for (const PrivateLoop::Rows& rows : loop.operands) pay(traffic(program_.arrays[rows.array]));

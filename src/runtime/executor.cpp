@@ -14,6 +14,7 @@
 #include "runtime/renumbering.h"
 #include "runtime/retained.h"
 #include "runtime/snapshot.h"
+#include "runtime/sort_step.h"
 #include "runtime/survey.h"
 
 namespace tessel::runtime {
@@ -507,6 +508,8 @@ void Executor::execute(const plan::Deliver& deliver) {
   if (deliver_traversals(deliver) && worker_.team.rounds() == rounds) worker_.team.count_round();
   after_combining(deliver.reductions);
 }
+
+void Executor::execute(const plan::Sort& sort) { run_sort(worker_, sort); }
 
 void Executor::execute(const plan::Fourier& transform) {
   std::unique_ptr<FourierStep>& step = kept_[current_].fourier;

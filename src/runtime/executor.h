@@ -70,6 +70,7 @@ class Executor {
   void execute(const plan::Round& round);
   void execute(const plan::Deliver& deliver);
   void execute(const plan::Fourier& transform);
+  void execute(const plan::Sort& sort);
   void execute(const plan::Scatter& scatter);
   void execute(const plan::Multiply& multiply);
   void execute(const plan::Print& print);

@@ -11,12 +11,12 @@ namespace tessel::runtime {
 namespace {
 
 /// In the order of plan::Step::action.
-constexpr const char* kKinds[] = {"scalars",  "jump",  "call",    "return",  "saving",   "declare",
-                                  "release",  "alias", "swap",    "settle",  "prepare",  "sweep",
-                                  "halo",     "round", "deliver", "fft",     "renumber", "scatter",
-                                  "multiply", "print", "fail",    "measure", "text",     "read",
-                                  "write",    "test",  "test",    "list",    "assemble", "clear",
-                                  "traverse", "join",  "each",    "loop"};
+constexpr const char* kKinds[] = {"scalars", "jump",     "call",    "return", "saving",  "declare",
+                                  "release", "alias",    "swap",    "settle", "prepare", "sweep",
+                                  "halo",    "round",    "deliver", "fft",    "sort",    "renumber",
+                                  "scatter", "multiply", "print",   "fail",   "measure", "text",
+                                  "read",    "write",    "test",    "test",   "list",    "assemble",
+                                  "clear",   "traverse", "join",    "each",   "loop"};
 static_assert(std::size(kKinds) == std::variant_size_v<decltype(plan::Step::action)>);
 
 bool reads_a_file(const plan::Step& step) {
@@ -38,14 +38,14 @@ double thread_seconds() {
 }
 
 /// The step's lines, under the first file that has any. The program's own comes first.
-void locate(const plan::Plan& plan, const plan::Step& step, job::StepProfile& profile) {
+void locate(const Sources& sources, const plan::Step& step, job::StepProfile& profile) {
   std::map<std::tuple<bool, FileId, int>, std::string_view> lines;
   for (const Span& span : step.spans)
-    lines[{plan.sources[span.file].library, span.file, line_of(plan.sources, span)}] =
-        line_text(plan.sources, span);
+    lines[{sources[span.file].library, span.file, line_of(sources, span)}] =
+        line_text(sources, span);
   for (const auto& [place, text] : lines) {
     const auto& [is_library, file, number] = place;
-    const std::filesystem::path name = plan.sources[file].name;
+    const std::filesystem::path name = sources[file].name;
     if (profile.file.empty()) profile.file = name;
     if (profile.file == name) {
       profile.lines.push_back(number);
@@ -66,13 +66,60 @@ job::SourceSpot spot_of(const plan::Plan& plan, const plan::Step& step) {
   return {};
 }
 
+/// The steps of a plan and of all its bodies, with their costs.
+struct Tally {
+  Tally(const plan::Plan& plan, StepCosts& of_plan) { add(plan, of_plan); }
+
+  /// Returns the plan's seconds. An `each` keeps only those in which no member ran here.
+  double add(const plan::Plan& plan, StepCosts& of_plan) {
+    const std::vector<StepCost> own = [&] {
+      const std::lock_guard lock(of_plan.mutex);
+      return of_plan.steps;
+    }();
+    std::vector<double> inside_s;
+    for (std::size_t i = 0; i < plan.bodies.size(); ++i)
+      inside_s.push_back(add(plan.bodies[i], *of_plan.bodies[i]));
+    double total_s = 0;
+    for (std::size_t i = 0; i < own.size(); ++i) {
+      const plan::Step& step = *steps.emplace_back(&plan.steps.items[i]);
+      StepCost& cost = costs.emplace_back(own[i]);
+      total_s += cost.seconds;
+      if (const auto* each = std::get_if<plan::Members>(&step.action)) {
+        const double told_s = std::min(cost.seconds, inside_s[each->body]);
+        inside_s[each->body] -= told_s;
+        cost.most_seconds = cost.seconds -= told_s;
+        cost.waiting_s = std::max(0.0, cost.waiting_s - told_s);
+      }
+    }
+    return total_s;
+  }
+
+  std::vector<job::StepProfile> profile(const Sources& sources, int workers) const {
+    std::vector<job::StepProfile> rows;
+    for (std::size_t i = 0; i < steps.size(); ++i)
+      if (const StepCost& cost = costs[i]; cost.calls > 0)
+        locate(sources, *steps[i],
+               rows.emplace_back(job::StepProfile{.kind = kKinds[steps[i]->action.index()],
+                                                  .calls = cost.calls,
+                                                  .mean_s = cost.seconds / workers,
+                                                  .max_s = cost.most_seconds,
+                                                  .waiting_s = cost.waiting_s / workers,
+                                                  .messages = cost.messages,
+                                                  .sent_bytes = cost.sent_bytes}));
+    return rows;
+  }
+
+  std::vector<const plan::Step*> steps;
+  std::vector<StepCost> costs;
+};
+
 }  // namespace
 
 std::vector<std::string> lines_of_steps(const plan::Plan& plan) {
   std::vector<std::string> lines;
   for (const plan::Step& step : plan.steps) {
     job::StepProfile place;
-    locate(plan, step, place);
+    locate(plan.sources, step, place);
     lines.push_back(place.lines.empty() ? ""
                                         : place.file + ":" + std::to_string(place.lines.front()));
   }
@@ -86,7 +133,7 @@ Meter::Meter(Worker& worker, Clock::time_point start)
       earlier_thread_s_(thread_seconds()),
       earlier_waiting_s_(worker.team.endpoint().counters().waited_s) {
   for (const plan::Step& step : worker.plan.steps)
-    costs_.add({.is_timed = worker.job.profile || reads_a_file(step) || writes_a_file(step)});
+    is_timed_.push_back(worker.job.profile || reads_a_file(step) || writes_a_file(step));
   if (whereabouts_)
     for (const plan::Step& step : worker.plan.steps) spots_.add(spot_of(worker.plan, step));
 }
@@ -97,19 +144,22 @@ void Meter::start_step() {
 }
 
 void Meter::end_step(plan::StepId step) {
-  Cost& cost = costs_[step];
   const Clock::time_point end = Clock::now();
+  std::unique_lock lock(worker_.costs->mutex);
+  StepCost& cost = worker_.costs->steps[step.value];
   cost.most_seconds = cost.seconds += seconds(end - step_start_);
   const transport::Counters& now = worker_.team.endpoint().counters();
-  ++cost.calls;
+  cost.calls += worker_.team.rank() == 0;  // The others of a team take the same steps.
   cost.messages += now.sent_messages - at_step_start_.sent_messages;
   cost.sent_bytes += now.sent_bytes - at_step_start_.sent_bytes;
   cost.waiting_s += now.waited_s - at_step_start_.waited_s;
+  lock.unlock();
   if (end >= next_profile_) tell_own_profile(end);
 }
 
 void Meter::tell_own_profile(Clock::time_point now) {
-  if (!worker_.job.profile || worker_.team.rank() != 0 || !whereabouts_) return;
+  if (!worker_.job.profile || worker_.team.rank() != 0 || !whereabouts_ || worker_.member_files)
+    return;
   constexpr int kShareOfRun = 20;  // So at most a twentieth is missing from it.
   next_profile_ = now + std::max<Clock::duration>(std::chrono::milliseconds(200),
                                                   (now - first_step_) / kShareOfRun);
@@ -118,7 +168,7 @@ void Meter::tell_own_profile(Clock::time_point now) {
                        .resumed_from = resumed_from_,
                        .setup_s = seconds(first_step_ - start_),
                        .solve_s = seconds(now - first_step_)};
-  add_steps(summary, 1);
+  summary.steps = Tally(worker_.plan, *worker_.costs).profile(worker_.plan.sources, 1);
   worker_.host.profiled(summary);
 }
 
@@ -159,8 +209,9 @@ job::Summary Meter::summary() {
               subnormals_.share()};
   for (plan::StepId id : worker_.plan.steps.ids()) {
     const plan::Step& step = worker_.plan.steps[id];
-    if (reads_a_file(step)) own.setup_s += costs_[id].seconds;
-    if (reads_a_file(step) || writes_a_file(step)) own.solve_s -= costs_[id].seconds;
+    if (reads_a_file(step)) own.setup_s += worker_.costs->steps[id.value].seconds;
+    if (reads_a_file(step) || writes_a_file(step))
+      own.solve_s -= worker_.costs->steps[id.value].seconds;
   }
   const Figures all = collectives::combine_all(worker_.team, own, [](Figures a, Figures b) {
     return Figures{std::max(a.setup_s, b.setup_s),
@@ -197,11 +248,13 @@ job::Summary Meter::summary() {
 
 void Meter::add_profile(job::Summary& summary) {
   collectives::Team& team = worker_.team;
+  Tally tally(worker_.plan, *worker_.costs);
   double busy_s = 0;
-  for (const Cost& cost : costs_) busy_s += cost.seconds - cost.waiting_s;
+  for (const StepCost& cost : tally.costs) busy_s += cost.seconds - cost.waiting_s;
   summary.busy_s = collectives::gather(team, std::vector{busy_s});
 
-  collectives::combine_each(team, std::span(costs_.items), [](Cost a, const Cost& b) {
+  collectives::combine_each(team, std::span(tally.costs), [](StepCost a, const StepCost& b) {
+    a.calls += b.calls;
     a.messages += b.messages;
     a.sent_bytes += b.sent_bytes;
     a.seconds += b.seconds;
@@ -209,23 +262,7 @@ void Meter::add_profile(job::Summary& summary) {
     a.most_seconds = std::max(a.most_seconds, b.most_seconds);
     return a;
   });
-  if (team.rank() == 0) add_steps(summary, team.size());
-}
-
-void Meter::add_steps(job::Summary& summary, int workers) const {
-  for (plan::StepId id : worker_.plan.steps.ids()) {
-    const Cost& cost = costs_[id];
-    if (cost.calls == 0) continue;
-    const plan::Step& step = worker_.plan.steps[id];
-    locate(worker_.plan, step,
-           summary.steps.emplace_back(job::StepProfile{.kind = kKinds[step.action.index()],
-                                                       .calls = cost.calls,
-                                                       .mean_s = cost.seconds / workers,
-                                                       .max_s = cost.most_seconds,
-                                                       .waiting_s = cost.waiting_s / workers,
-                                                       .messages = cost.messages,
-                                                       .sent_bytes = cost.sent_bytes}));
-  }
+  if (team.rank() == 0) summary.steps = tally.profile(worker_.plan.sources, team.size());
 }
 
 }  // namespace tessel::runtime

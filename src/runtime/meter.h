@@ -22,7 +22,7 @@ class Meter {
   Meter(Worker& worker, Clock::time_point start);
 
   /// Reading a clock costs as much as a short step, so without a profile only file steps are timed.
-  bool times(plan::StepId step) const { return costs_[step].is_timed; }
+  bool times(plan::StepId step) const { return is_timed_[step.value]; }
   /// For `tessel status`.
   void show(plan::StepId step) {
     if (whereabouts_ != nullptr && spots_[step].file != 0)
@@ -37,15 +37,8 @@ class Meter {
   job::Summary summary();
 
  private:
-  struct Cost {
-    bool is_timed = false;
-    std::int64_t calls = 0, messages = 0, sent_bytes = 0;
-    double seconds = 0, most_seconds = 0, waiting_s = 0;
-  };
-
   double computing_seconds() const;
   void add_profile(job::Summary& summary);
-  void add_steps(job::Summary& summary, int workers) const;
   void tell_own_profile(Clock::time_point now);
 
   Worker& worker_;
@@ -53,7 +46,7 @@ class Meter {
   Clock::time_point start_, first_step_, step_start_;
   double earlier_thread_s_, earlier_waiting_s_;  // Before the first step.
   transport::Counters at_step_start_;
-  IdVector<plan::StepId, Cost> costs_;
+  std::vector<bool> is_timed_;
   std::optional<Clock::time_point> last_iteration_;
   Durations iterations_;
   IdVector<plan::StepId, job::SourceSpot> spots_;

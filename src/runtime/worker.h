@@ -22,6 +22,7 @@
 #include "runtime/predictions.h"
 #include "runtime/products.h"
 #include "runtime/seals.h"
+#include "runtime/step_costs.h"
 #include "runtime/threads.h"
 #include "runtime/traps.h"
 
@@ -139,6 +140,7 @@ struct Worker {
   dense::InputFiles inputs;
   InputPages input_pages;
   dense::WrittenFiles written;
+  std::shared_ptr<StepCosts> costs = std::make_shared<StepCosts>(plan);
   members::Loops loops{*this};
 
   Folder folder{*this};

@@ -2,6 +2,8 @@
 
 import re
 
+import numpy as np
+
 GRADIENT = """param steps = 1000
 region Grid = [0..500, 0..500]
 var gradient: [Grid] f32
@@ -24,3 +26,9 @@ def test_each_loop_has_its_bytes_and_its_cost(tessel):
         ("8", "as an `iterate`", "2 MB", "4 GB"),
     ]
     assert rows[0][4] == "under 1% longer" and rows[1][4].endswith("times as long")
+
+
+def test_sizes_come_from_the_inputs(tessel):
+    np.save(tessel.directory / "u.npy", np.ones((250, 1500)))
+    program = tessel.write("input start: [0..?, 0..?] f64 from \"u.npy\"\nvar u = start\niterate t in 0..10 { u = sin(u) }\noutput u")
+    assert "3 MB a save" in tessel("explain", program, "--input", ".").stdout

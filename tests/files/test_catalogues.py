@@ -8,7 +8,7 @@ from datetime import datetime, timedelta, timezone
 import numpy as np
 import pytest
 
-from support import ROOT, TESSEL
+from support import ROOT, TESSEL, events_in
 
 sys.path.insert(0, str(ROOT / "python"))
 import tessel as package  # noqa: E402
@@ -78,7 +78,8 @@ def test_a_table_of_names_and_times_is_read_sorted_and_written_back(tessel, way)
     assert written == [(name, time.isoformat(timespec="microseconds") + "Z") for name, time in zip(names, times)]
 
 
-@pytest.mark.parametrize("size, way", [(0, ["-n", 2]), (1, ["-n", 2]), (40000, ["-n", 2]), (40000, ["-n", 3, "--tiles", 7])])
+@pytest.mark.parametrize("size, way", [(0, ["-n", 2]), (1, ["-n", 2]), (3000, ["-n", 2]), (3000, ["--interpret"]), (40000, ["-n", 1]),
+                                       (40000, ["-n", 2]), (40000, ["-n", 3, "--tiles", 7])])
 def test_sorting_is_numpys_stable_sort(tessel, size, way):
     rng = np.random.default_rng(size)
     odd = [0.0, -0.0, np.nan, np.inf, -np.inf, 5e-324, -2.2250738585072014e-308, 1.7976931348623157e308, 1, 2, np.nextafter(2, 0)]
@@ -88,15 +89,28 @@ def test_sorting_is_numpys_stable_sort(tessel, size, way):
         "bits": rng.integers(0, 2**64 - 1, size, "u8").view("f8"),
         "odd": rng.choice(odd, size),
         "single": rng.normal(size=size).astype("f4"),
+        "equal": np.zeros(size, int),
+        "falling": -np.arange(size),
+        "flags": rng.random(size) < 0.1,
     }
     program = "region Line = [0..?]\n"
-    for (name, array), type_name in zip(arrays.items(), ["int", "i32", "f64", "f64", "f32"]):
+    for (name, array), type_name in zip(arrays.items(), ["int", "i32", "f64", "f64", "f32", "int", "int", "bool"]):
         np.save(tessel.directory / name, array)
-        program += f"input {name}: [Line] {type_name}\noutput order_of_{name} = argsort({name})\n"
-    run(tessel, program + "output sorted = sort(single)", *way)
+        program += f"input {name}: [Line] {type_name}\noutput order_of_{name} = argsort({name}), sorted_{name} = sort({name})\n"
+    run(tessel, program, *way)
     for name, array in arrays.items():
-        assert (load(tessel, f"order_of_{name}") == np.argsort(array, kind="stable")).all(), name
-    assert (load(tessel, "sorted") == np.sort(arrays["single"])).all()
+        order = np.argsort(array, kind="stable")
+        assert (load(tessel, f"order_of_{name}") == order).all(), name
+        found, wanted = load(tessel, f"sorted_{name}"), array[order]
+        assert np.array_equal(found, wanted, equal_nan=True), name
+        assert (np.signbit(found[found == 0]) == np.signbit(wanted[wanted == 0])).all(), name
+
+
+def test_a_sort_sends_each_element_once(tessel):
+    program = "var x: [0..400000] f64\n[i in 0..400000] x = random(1, i)\nlet order = argsort(x)\nprint order[0]"
+    run(tessel, program, "-n", 4, "--events", "events")
+    (finished,) = events_in(tessel.directory / "events", "finished")
+    assert finished["sent_bytes"] < 16 * 400000
 
 
 @pytest.mark.parametrize("keys", [50, 100000])

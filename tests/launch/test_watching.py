@@ -30,6 +30,20 @@ def test_status_shows_the_running_line_the_rate_and_the_last_lines(held, machine
     wait_until(has_rate, "a rate")
 
 
+@MACHINES
+def test_status_shows_each_running_member(held, machines):
+    held.write("each s in 7..9 {\n  var u: [0..9] int\n  iterate k in 0..s {\n    [i in 0..9] u += held(k + i div 9)\n  }\n  print sum(u)\n}")
+    held.submit(*machines)
+    place = {"file": "held.tsl", "line": 5, "text": "[i in 0..9] u += held(k + i div 9)"}
+    for iteration, indices in (5, [7, 8]), (7, [8]):
+        held.allow(iteration)
+        wait_until(lambda: iteration in held.trace(), "a member")
+        running = [place | {"index": index, "iteration": iteration} for index in indices]
+        expected = {"count": 2, "finished": 2 - len(indices), "running": running}
+        wait_until(lambda: held.tessel.status("job").get("members") == expected, "the status")
+    assert "1 of 2 members have finished\n  member 8, after its iteration 7, at held.tsl:5" in held.tessel("status", "job").stdout
+
+
 def test_the_report_has_the_saved_arrays_of_a_running_job_and_of_a_dead_one(held):
     held.submit(*SIMULATED)
     held.run_to(120)

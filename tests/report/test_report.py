@@ -146,3 +146,20 @@ def test_the_page_replaces_a_file_as_an_output_does(tessel, tmp_path):
     assert (tmp_path / "private.html").stat().st_mode & 0o777 == 0o600
     os.mkfifo(tmp_path / "pipe")
     assert "not a regular file" in tessel("report", "job", "-o", "pipe", status=1).stderr
+
+
+@pytest.mark.parametrize("tiles", ["", "on 2 tiles"])
+def test_the_profile_has_the_lines_inside_an_each(tessel, tiles):
+    program = tessel.write(f"""var total = 0.0
+each s in 0..6 {tiles} {{
+  var u: [0..200000] f64 = s
+  each k in 0..2 {{
+    total += sum(exp(sin(u + k)))
+  }}
+  for t in 0..5 {{ u = sin(u) + sum(u) }}
+  total += u[3]
+}}
+print total""")
+    table = tessel("run", program, "-n", 2, "--profile").stderr
+    calls = dict(re.findall(r"^ +[\d.]+ +[\d.]+ +[\d.]+ +\d+% +(\S+) +\S+ +\S+ \w+ +\d+  (.*)$", table, re.MULTILINE)[::-1])
+    assert calls["12"].startswith("total += sum") and any("u = sin(u)" in line for line in calls.values()), table

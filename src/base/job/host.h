@@ -96,6 +96,25 @@ struct Whereabouts {
   /// For each `each`, from the outermost, the id of the thread that runs a member. It is 0 while
   /// that waits for the thread that started it.
   std::array<std::atomic<int>, 4> member_threads;
+
+  /// The member that a team runs, if this worker leads one. Only people read it, so it may be torn.
+  struct Member {
+    void show(std::int64_t new_index, std::int64_t new_iteration) {
+      index.store(new_index, std::memory_order_relaxed);
+      iteration.store(new_iteration, std::memory_order_relaxed);
+    }
+    std::atomic<std::int64_t> index, iteration;
+    std::atomic<SourceSpot> spot;
+  };
+  Member member;
+  std::atomic<std::int64_t> members, finished_members;
+
+  MembersProgress members_progress() const {
+    MembersProgress progress{members, finished_members};
+    if (const SourceSpot at = member.spot; at.file != 0)
+      progress.running = {{member.index, member.iteration, at}};
+    return progress;
+  }
 };
 
 /// What a worker asks of whoever started it: the `tessel run` of a local job, or a node.

@@ -7,17 +7,11 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "base/job/members_progress.h"
 #include "base/job/outputs.h"
 #include "base/job/tuning.h"
 
 namespace tessel::job {
-
-/// A place in the user's own sources. It is one word, so a worker can show it without a lock.
-struct alignas(8) SourceSpot {
-  std::uint32_t file = 0;  // Counts from 1 among those. 0 is nowhere.
-  std::uint32_t offset = 0;
-  TESSEL_FIELDS(file, offset)
-};
 
 /// The cost of one step of the plan.
 struct StepProfile {

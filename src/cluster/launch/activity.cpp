@@ -23,6 +23,33 @@ Json running_line(const Ledger& ledger, job::SourceSpot spot) {
           {"text", text.substr(std::min(text.size(), text.find_first_not_of(" \t")))}};
 }
 
+Json members_of(const Ledger& ledger, const job::MembersProgress& members) {
+  if (members.count == 0) return {};
+  Json running = Json::array();
+  for (const auto& [index, iteration, spot] : members.running) {
+    Json& member = running.emplace_back(running_line(ledger, spot));
+    member["index"] = index;
+    member["iteration"] = iteration;
+  }
+  return {{"count", members.count}, {"finished", members.finished}, {"running", running}};
+}
+
+std::string text_of_line(const Json& line) {
+  return fmt::format("at {}:{}  {}\n", line.value("file", ""), line.value("line", 0),
+                     line.value("text", ""));
+}
+
+std::string members_text(const Json& members) {
+  std::string text = fmt::format("{} of {} members have finished\n", members["finished"].dump(),
+                                 members["count"].dump());
+  for (const Json& member : members["running"])
+    text += fmt::format(
+        "  member {}{} {}", member["index"].dump(),
+        member["iteration"] == 0 ? "" : ", after its iteration " + member["iteration"].dump() + ",",
+        text_of_line(member));
+  return text;
+}
+
 Json last_lines(const Ledger& ledger) {
   constexpr std::int64_t kMostBytes = 2000;
   constexpr std::size_t kMostLines = 5;
@@ -62,6 +89,7 @@ Json activity_of(const Ledger& ledger, const protocol::Status& status) {
     const RunState run = ledger.state().value_or(RunState{});
     if (run.rate > 0 && ledger.has_keeper()) add("rate", run.rate);
     add("running", running_line(ledger, status.spot.file != 0 ? status.spot : run.spot));
+    add("members", members_of(ledger, status.members.count > 0 ? status.members : run.members));
   } catch (const WorldError&) {
     return activity;  // The job's state matters most when its directory is in trouble.
   }
@@ -71,8 +99,8 @@ Json activity_of(const Ledger& ledger, const protocol::Status& status) {
 std::string activity_text(const Json& activity) {
   std::string text;
   if (const auto line = activity.find("running"); line != activity.end())
-    text += fmt::format("at {}:{}  {}\n", line->value("file", ""), line->value("line", 0),
-                        line->value("text", ""));
+    text += text_of_line(*line);
+  if (activity.contains("members")) text += members_text(activity["members"]);
   if (const double rate = activity.value("rate", 0.0); rate > 0)
     text += rate < 1 ? fmt::format("{:.1f} s an iteration\n", 1 / rate)
                      : fmt::format("{:.1f} iterations a second\n", rate);

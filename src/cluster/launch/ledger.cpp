@@ -96,7 +96,7 @@ bool is_running_here(const RunState& keeper) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, iteration, saved, at_stake, first_event, events,
-                                   life, host, boot, pid, workers, stalls, spot, rate,
+                                   life, host, boot, pid, workers, stalls, spot, members, rate,
                                    has_interim_save, logged, beat)
 
 std::string LogLength::text() const {

@@ -35,6 +35,8 @@ namespace tessel::job {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProfile, kind, file, lines, source, elsewhere, calls, mean_s,
                                    max_s, waiting_s, messages, sent_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceSpot, file, offset)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MembersProgress::Running, index, iteration, spot)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MembersProgress, count, finished, running)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StagedFile, path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Output, file, dataset, hash, iteration, number,
                                                 revision, is_in_pieces, is_kept)
@@ -75,6 +77,7 @@ struct RunState {
   std::vector<int> workers;             // Their process ids, in a local run.
   std::vector<protocol::Stall> stalls;  // Of those.
   job::SourceSpot spot;                 // Where rank 0 is, likewise.
+  job::MembersProgress members;         // Likewise.
   double rate = 0;                      // Iterations a second, if that is known.
   bool has_interim_save = false;        // Within its first iteration, so that `saved` is 0.
   std::string logged;                   // A second copy of log.length, which may be behind it.

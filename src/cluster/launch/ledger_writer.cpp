@@ -231,7 +231,8 @@ void LedgerWriter::progress(std::int64_t iteration, std::int64_t saved) {
   }
 }
 
-void LedgerWriter::running_at(job::SourceSpot spot) {
+void LedgerWriter::running_at(job::SourceSpot spot, job::MembersProgress members) {
+  state_.members = std::move(members);
   state_.spot = spot;
   progress(state_.iteration, 0);
 }

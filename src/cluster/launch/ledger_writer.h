@@ -36,7 +36,7 @@ class LedgerWriter {
   void progress(std::int64_t iteration, std::int64_t saved);
   void workers(std::vector<int> pids);
   void stalls(const std::vector<protocol::Stall>& stalls);
-  void running_at(job::SourceSpot spot);
+  void running_at(job::SourceSpot spot, job::MembersProgress members);
   /// To be called each second. It shows that the run lives, where its lock does not.
   void beat() { write_state(); }
   /// These two make the whole log, and then the end, survive a power cut, or say that they could

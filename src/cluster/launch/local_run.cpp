@@ -107,8 +107,12 @@ class LocalRun {
       writer_.stalls(
           watch->look(0, activities_.all(), {}, [this] { return job_.executable.plan; }));
     }));
-    waits_.push_back(
-        loop_.every(1s, [this] { writer_.running_at(activities_.all()[0].whereabouts.spot); }));
+    waits_.push_back(loop_.every(1s, [this] {
+      job::MembersProgress members;
+      for (const auto& worker : activities_.all())
+        members.add(worker.whereabouts.members_progress());
+      writer_.running_at(activities_.all()[0].whereabouts.spot, std::move(members));
+    }));
     waits_.push_back(
         loop_.every(200ms, [this, run = request.run, book = node::book_in(request.job_folder)] {
           if (const auto facts = book.state_if_readable(); facts && facts->is_stop_asked(run))

@@ -445,6 +445,13 @@ std::int64_t Crew::iteration() {
   return least.value_or(0);
 }
 
+job::MembersProgress Crew::members() {
+  job::MembersProgress progress;
+  for (int index = 0; index < count(); ++index)
+    progress.add(epoch_->board->vitals(index).whereabouts.members_progress());
+  return progress;
+}
+
 job::SourceSpot Crew::spot() {
   return count() > 0 && rank_of(0) == 0 ? epoch_->board->vitals(0).whereabouts.spot.load()
                                         : job::SourceSpot{};

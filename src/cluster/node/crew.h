@@ -58,6 +58,7 @@ class Crew final : public protocol::Crew {
   void dismiss() override { workers_.reset(); }
   std::int64_t iteration() override;
   job::SourceSpot spot() override;
+  job::MembersProgress members() override;
   protocol::Needs needs() override;
   std::optional<protocol::Needs> room() override { return room_; }
   bool was_idle() override;

@@ -380,6 +380,7 @@ Status Coordinator::status() const {
     const NodeProfile& profile = follower.profile;
     if (follower.reply.epoch == epoch_ && follower.reply.spot.file != 0)
       status.spot = follower.reply.spot;
+    if (follower.reply.epoch == epoch_) status.members.add(follower.reply.members);
     // What is heard in the first second may have been sent before the sleep.
     const bool may_have_left =
         leader() && woken_ && now_ - follower.silence < *woken_ + ticks::second;

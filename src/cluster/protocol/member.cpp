@@ -95,7 +95,8 @@ HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
           world_.crew.lacks_copies(),
           roster_.is_spare(seat_) ? world_.crew.room() : std::nullopt,
           world_.crew.stalls(),
-          world_.crew.spot()};
+          world_.crew.spot(),
+          world_.crew.members()};
 }
 
 void Member::tell_health() {

@@ -117,10 +117,11 @@ struct HeartbeatReply {
   std::optional<Needs> room;  // What it could give the job. A holder does not say.
   std::vector<Stall> stalls;
   job::SourceSpot spot;
+  job::MembersProgress members;
   /// No heartbeat has come for a while, and its `health` may show why. It says nothing else.
   bool is_unasked = false;
   TESSEL_FIELDS(epoch, iteration, idle, awaited, health, blocked_s, lacks_copies, room, stalls,
-                spot, is_unasked)
+                spot, members, is_unasked)
 };
 /// The sender's machine is about to be taken away. The coordinator sends `End` when it may go.
 struct Leaving {

@@ -156,8 +156,9 @@ struct Status {
   std::uint32_t generation = 0;          // That `saved` belongs to.
   std::uint64_t terms = 0;               // The hash of its JobTerms, if a coordinator answers.
   job::SourceSpot spot;                  // Of rank 0.
+  job::MembersProgress members;
   TESSEL_FIELDS(state, reason, iteration, saved, machines, at_stake, joining, generation, terms,
-                spot)
+                spot, members)
 };
 
 }  // namespace tessel::protocol

@@ -108,6 +108,7 @@ class Crew {
   virtual std::optional<Needs> room() = 0;
   /// Where rank 0 is in the program, if it is on this machine.
   virtual job::SourceSpot spot() { return {}; }
+  virtual job::MembersProgress members() { return {}; }
   /// Nothing in the first seconds of an epoch.
   virtual std::optional<Health> health() = 0;
 };

@@ -100,6 +100,7 @@ std::optional<plan::Effort> effort_of(Writer& writer, const Statement& statement
         return reading(read);
       },
       [&](const Fourier& s) { return moving(s.source); },
+      [&](const Sort& s) { return moving(s.source); },
       [&](const Scatter& s) { return moving(s.positions); },
       [&](const Read& s) { return moving(s.array); },
       [&](const Write& s) { return moving(s.array); }, [](const auto&) { return Found(); });

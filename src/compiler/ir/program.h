@@ -406,12 +406,13 @@ using plan::Renumber;
 using plan::Return;
 using plan::Round;
 using plan::Scatter;
+using plan::Sort;
 using plan::StartHalo;
 using plan::Swap;
 
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
-               Swap, Settle, Prepare, Sweep, PrivateLoop, StartHalo, Round, Deliver, Fourier,
+               Swap, Settle, Prepare, Sweep, PrivateLoop, StartHalo, Round, Deliver, Fourier, Sort,
                Renumber, Scatter, Multiply, Print, Fail, Measure, Ask, Read, Write, TestPattern,
                TestRoom, ListPattern, Assemble, Clear, Traversal, MultiplyMatrices, Members,
                Contribute, Bands>

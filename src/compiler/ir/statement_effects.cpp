@@ -290,6 +290,11 @@ Effects EffectAnalysis::of(const Statement& statement) {
         writes(s.target);
         effects.trusts_sizes = true;
       },
+      [&](const Sort& s) {
+        reads(s.source);
+        writes(s.target);
+        effects.trusts_sizes = true;
+      },
       [&](const Renumber& s) {
         reads(s.elements, s.nodes);
         const bool begins = s.kind == Renumber::Kind::begin;

@@ -51,7 +51,7 @@ std::vector<ArrayId*> whole_arrays_of(Stmt& stmt) {
   std::vector<ArrayId*> found;
   match(
       stmt.node, [](tree::Parallel&) {}, [](tree::DeclareArray&) {}, [](tree::Measure&) {},
-      [&](tree::Fourier& s) {
+      [&](tree::Transform& s) {
         found = {&s.source, &s.array};
       },
       [&](tree::Call& s) {

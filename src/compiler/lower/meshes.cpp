@@ -30,7 +30,7 @@ struct ArrayUses {
           stmt.node, [](const Measure&) {}, [](const Return&) {},
           [&](const DeclareArray& s) { declared.insert(s.array); },
           [&](const Write& s) { read.insert(s.array); },
-          [&](const Fourier& s) {
+          [&](const Transform& s) {
             add_whole({s.source, s.array});
           },
           [&](const Call& s) { add_whole(s.arrays); },

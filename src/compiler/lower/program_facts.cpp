@@ -19,7 +19,7 @@ bool reads_array(const tree::Stmt& stmt) {
 template <class Node>
 constexpr bool kWorksOnArrays =
     std::is_same_v<Node, tree::Parallel> || std::is_same_v<Node, tree::Assemble> ||
-    std::is_same_v<Node, tree::Fourier> || std::is_same_v<Node, tree::Read> ||
+    std::is_same_v<Node, tree::Transform> || std::is_same_v<Node, tree::Read> ||
     std::is_same_v<Node, tree::Write>;
 
 bool is_scalar(const tree::Stmt& stmt, bool in_loop) {

@@ -256,8 +256,16 @@ void StatementLowering::lower(const tree::Stmt& stmt) {
       [&](const tree::Assemble& s) {
         lower_assembly(builder_, rename(s.domain), array(s.array), rename(s.row));
       },
-      [&](const tree::Fourier& s) {
-        builder_.emit(Fourier{s.kind, s.dimension, array(s.source), array(s.array)});
+      [&](const tree::Transform& s) {
+        const ArrayId source = array(s.source), target = array(s.array);
+        match(
+            s.kind,
+            [&](Sorted sorted) {
+              builder_.emit(Sort{sorted, source, target});
+            },
+            [&](fourier::Kind kind) {
+              builder_.emit(Fourier{kind, s.dimension, source, target});
+            });
       },
       [&](const tree::Read& s) {
         builder_.emit(Read{array(s.array), file(s.file)});

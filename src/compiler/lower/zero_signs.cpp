@@ -184,7 +184,7 @@ class Search {
           [](const auto&) { return kAll; });
       for_each_expression(stmt, [&](const Expr& expr) { visit(expr, shown); });
       if (const auto* call = std::get_if<Call>(&stmt.node)) visit(*call);
-      if (const auto* transform = std::get_if<Fourier>(&stmt.node))
+      if (const auto* transform = std::get_if<Transform>(&stmt.node))
         add(arrays_[transform->source], all_if(arrays_[transform->array]));
       const auto* write = std::get_if<Write>(&stmt.node);
       if (write && !formats_.written_as_entries.contains(write->array.value))

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/fourier/transform.h"
+#include "base/sorted.h"
 #include "base/types/subnormals.h"
 #include "base/types/text_verb.h"
 #include "base/types/type.h"
@@ -285,10 +286,14 @@ struct Scatter {
   bool has_zero_terms = false;
 };
 
-/// As tree::Fourier.
+/// These two are as tree::Transform.
 struct Fourier {
   fourier::Kind kind = fourier::Kind::fft;
   int dimension = 0;
+  ArrayId source, target;
+};
+struct Sort {
+  Sorted sorted = Sorted::values;
   ArrayId source, target;
 };
 
@@ -340,9 +345,9 @@ struct Effort {
 
 struct Step {
   std::variant<Scalars, Jump, Call, Return, Iteration, Declare, Release, Alias, Swap, Settle,
-               Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Renumber, Scatter, Multiply,
-               Print, Fail, Measure, Ask, Read, Write, TestPattern, TestRoom, ListPattern, Assemble,
-               Clear, Traversal, MultiplyMatrices, Members, PrivateLoop>
+               Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Sort, Renumber, Scatter,
+               Multiply, Print, Fail, Measure, Ask, Read, Write, TestPattern, TestRoom, ListPattern,
+               Assemble, Clear, Traversal, MultiplyMatrices, Members, PrivateLoop>
       action;
   std::vector<Span> spans;       // The statements whose work it does.
   bool settles_traps = false;    // It could hang or call out on the values that stand in after one.

@@ -316,6 +316,9 @@ CallBinding bind_arguments(Context& context, const Signature& signature, Argumen
       binding.key += fmt::format(
           "{};",
           fmt::join(std::get<Region>(binding.generics.at(source.name.id()).entity).names, ","));
+  if (signature.function && lends_names(signature.around, binding))
+    for (const CallBinding::RegionSource& source : binding.regions)
+      binding.key += fmt::format("{};", fmt::join(users_names(context, binding, source), ","));
   bind_captures(context, signature.captures, binding, use);
   if (signature.around.tie) binding.key += "tied;";
   return binding;
@@ -361,6 +364,21 @@ std::vector<DimensionName> passed_names(const CallBinding& binding,
       for (DimensionName one : names_of(std::get<Region>(symbol->second.entity)))
         all.push_back(one);
   return all;
+}
+
+bool lends_names(const Names& around, const CallBinding& binding) {
+  return around.module->is_library && std::ranges::any_of(binding.arguments, [](const Entity& one) {
+           return std::holds_alternative<FunctionName>(one);
+         });
+}
+
+std::vector<DimensionName> users_names(const Context& context, const CallBinding& binding,
+                                       const CallBinding::RegionSource& source) {
+  std::vector<DimensionName> names =
+      names_of(std::get<Region>(binding.generics.at(source.name.id()).entity));
+  for (DimensionName& name : names)
+    if (const DimensionName passed = context.dimensions[name].passed_as) name = passed;
+  return names;
 }
 
 bool keeps_names(const CallBinding& binding, const syntax::Function& function, NameId region) {

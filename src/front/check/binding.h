@@ -105,4 +105,11 @@ Instantiation* find_instance(Context& context, std::multimap<InstanceKey, Instan
 void substitute_pinned(const Context& context, tree::Block& block,
                        const std::vector<VariableId>& parameters);
 
+/// Whether it is the library's function and takes another. It may hand that its arrays, so its
+/// names for their dimensions remember the user's (DimensionFacts::passed_as).
+bool lends_names(const Names& around, const CallBinding& binding);
+/// What the user calls the dimensions of a generic region.
+std::vector<DimensionName> users_names(const Context& context, const CallBinding& binding,
+                                       const CallBinding::RegionSource& source);
+
 }  // namespace tessel::check

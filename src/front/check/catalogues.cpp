@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "base/types/values.h"
+#include "front/check/arrays.h"
 #include "front/check/calls.h"
 #include "front/check/conversions.h"
 #include "front/check/facts.h"
@@ -144,11 +145,18 @@ std::optional<Entity> check_whole_sort(Context& context, const FunctionName& cal
         .help(
             "take `argsort` of one field; equal elements keep their order, so for several "
             "fields, sort by the last first");
+  if (element.is_scalar()) {
+    const Region region = *region_of(context, whole);
+    const ArrayId source = to_array(context, std::move(whole));
+    const Temporarily domains(context.domains, {});
+    const Sorted sorted = name == "sort" ? Sorted::values : Sorted::indices;
+    const ArrayId target = declare_array(
+        context, {"", call.span}, sorted == Sorted::values ? element : Type::integer(), region);
+    emit(context, tree::Transform{sorted, 0, source, target}, call.span);
+    return ArrayView{target};
+  }
   const bool is_name = is_short_string(element);
-  const char* const word = is_name              ? "word_of_name"
-                           : is_utc(element)    ? "word_of_time"
-                           : element.is_float() ? "word_of_float"
-                                                : "word_of_integer";
+  const char* const word = is_name ? "word_of_name" : "word_of_time";
   return call_function(context, function_named(context, name + "_whole"),
                        {std::move(whole), ArrayExpr{function_named(context, word), {}, call.span},
                         ArrayExpr{integer(is_name ? element.fields[0].length : 1), {}, call.span}},

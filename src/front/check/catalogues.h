@@ -1,5 +1,5 @@
-// Names and times (base/types/catalogue_types.h), and sorting a distributed array. What these mean
-// is written in stdlib/catalogues.tsl; this chooses the function there by the operands' types.
+// Names and times (base/types/catalogue_types.h), and sorting a distributed array. What the former
+// mean is written in stdlib/catalogues.tsl; this chooses the function there by the operands' types.
 #pragma once
 
 #include "base/types/catalogue_types.h"

@@ -59,8 +59,9 @@ struct Dimension {
 };
 
 struct DimensionFacts {
-  std::string text;          // As messages give it.
-  DimensionName origin = 0;  // Itself; but that of `Line` for `region Inner = shrink(Line, 1)`.
+  std::string text;             // As messages give it.
+  DimensionName origin = 0;     // Itself; but that of `Line` for `region Inner = shrink(Line, 1)`.
+  DimensionName passed_as = 0;  // If a function of the library has it from the user, the user's.
 };
 
 struct VariableFacts {

@@ -154,7 +154,7 @@ class AccessFinder {
           note(s.array, frame,
                {span, true, s.update, own_dimensions(subscripts_changed(s), frame)});
         },
-        [&](const tree::Fourier& s) { note(s.source, frame, {span}); },
+        [&](const tree::Transform& s) { note(s.source, frame, {span}); },
         [&](const tree::Read& s) {
           note(s.array, frame, {span, true});
         },

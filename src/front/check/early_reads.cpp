@@ -23,7 +23,7 @@ bool needs(const tree::Block& block, const Changes& result) {
   bool found = false;
   for_each_statement(block, [&](const tree::Stmt& statement) {
     for_each_expression(statement, [&](const Expr& expr) { found |= result.affect(expr); });
-    if (const auto* transform = std::get_if<tree::Fourier>(&statement.node))
+    if (const auto* transform = std::get_if<tree::Transform>(&statement.node))
       found |= result.arrays.contains(transform->source);
     if (const auto* call = std::get_if<tree::Call>(&statement.node))
       for (const ArrayId array : call->arrays) found |= result.arrays.contains(array);

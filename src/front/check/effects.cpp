@@ -62,7 +62,7 @@ Footprint footprint_of(const Context& context, const tree::Function& function,
     match(
         statement.node, [&](const tree::Parallel& store) { footprint.written.insert(store.array); },
         [&](const tree::Read& read) { footprint.written.insert(read.array); },
-        [&](const tree::Fourier& transform) { footprint.used.insert(transform.source); },
+        [&](const tree::Transform& transform) { footprint.used.insert(transform.source); },
         [&](const tree::Write& write) { footprint.used.insert(write.array); },
         [&](const tree::DeclareArray& declare) { local.insert(declare.array); },
         [&](const tree::Call& call) {
@@ -127,7 +127,7 @@ class ChangeFinder {
             [&](const tree::Declare& declare) { own_.variables.insert(declare.variable); },
             [&](const tree::DeclareArray& declare) { own_.arrays.insert(declare.array); },
             [&](const tree::Call& call) { visit(call); },
-            [](const auto&) {});  // Assemble and Fourier fill arrays that were declared for them.
+            [](const auto&) {});  // Assemble and Transform fill arrays that were declared for them.
       });
   }
 

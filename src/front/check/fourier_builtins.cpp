@@ -1,4 +1,4 @@
-// fft, ifft, rfft and irfft. Each becomes a tree::Fourier for each dimension that it runs along.
+// fft, ifft, rfft and irfft. Each becomes a tree::Transform for each dimension that it runs along.
 #include <algorithm>
 
 #include "front/check/arrays.h"
@@ -99,7 +99,7 @@ ArrayView transform(const BuiltinCall& call, Kind kind, const ArrayView& source,
   }
   const Type element = float_like(element_type(context, source), kind != Kind::irfft);
   const ArrayId target = declare_array(context, {"", call.span}, element, region);
-  emit(context, tree::Fourier{kind, dimension, source.id, target}, call.span);
+  emit(context, tree::Transform{kind, dimension, source.id, target}, call.span);
   return {target};
 }
 

@@ -108,9 +108,12 @@ void declare_parameters(Context& context, tree::Function& function, const syntax
         context, source.name.text,
         define(context, {source.name.text, written.name.span}, axes(whole, source.first, rank)),
         source.factors);
+    std::vector<DimensionName>& names = std::get<Region>(scope[source.name.id()].entity).names;
     if (keeps_names(binding, written, source.name.id()))
-      std::get<Region>(scope[source.name.id()].entity).names =
-          std::get<Region>(binding.generics.at(source.name.id()).entity).names;
+      names = std::get<Region>(binding.generics.at(source.name.id()).entity).names;
+    else if (lends_names(context.names, binding))
+      for (std::size_t d = 0; const DimensionName name : users_names(context, binding, source))
+        context.dimensions[names.at(d++)].passed_as = name;
   }
   join_split_names(context, written, scope);
   for (std::size_t i = 0; i < received.size(); ++i) {

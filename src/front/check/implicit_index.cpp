@@ -78,6 +78,20 @@ Indices match_by_names(const Context& context, Domains domains, const Dimensions
   return indices.size() == array.size() ? indices : Indices{};
 }
 
+/// A function of the user's that a solver calls has indices under the solver's names. Renames
+/// each dimension that just one of those stands for.
+Dimensions under_lent_names(const Context& context, Domains domains, Dimensions array) {
+  for (Dimension& dimension : array) {
+    std::set<DimensionName> lent;
+    for (const Indices& indices : candidates(context, domains))
+      for (const Dimension& index : run_over_by(context, indices))
+        if (dimension.name && context.dimensions[index.name].passed_as == dimension.name)
+          lent.insert(index.name);
+    if (lent.size() == 1) dimension.name = dimension.declaration = *lent.begin();
+  }
+  return array;
+}
+
 struct Reading {
   Indices indices;  // None if the array cannot be read here.
   bool by_position = false;
@@ -409,13 +423,17 @@ std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, 
         .help("give it subscripts, or reduce it, as with `max(a)` or `sum[Grid](a)`");
   const Region region = region_of(context, array);
   adopt(context, region, span);
-  const Dimensions dimensions = dimensions_of(context, region);
+  Dimensions dimensions = dimensions_of(context, region);
   const std::vector<const Domain*> visible = visible_domains(context);
   Domains domains = visible;
   Reading reading = read_in(context, domains, dimensions);
   while (!domains.empty() && is_window(*domains[0], reading.indices, shift)) {
     domains = domains.subspan(1);
     reading = read_outside(context, domains, dimensions);
+  }
+  if (reading.indices.empty()) {
+    dimensions = under_lent_names(context, domains, std::move(dimensions));
+    reading.indices = match_by_names(context, domains, dimensions);
   }
   if (domains.empty())
     throw Mistake("ambiguous-index", span,

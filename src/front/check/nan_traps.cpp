@@ -391,7 +391,9 @@ class Trapper {
 
   // Some results can be tested only once they are there.
   void trap_after(const auto& /*node*/, Span /*span*/) {}
-  void trap_after(const tree::Fourier& transform, Span span) { trap_in(transform.array, span); }
+  void trap_after(const tree::Transform& transform, Span span) {
+    if (!std::holds_alternative<Sorted>(transform.kind)) trap_in(transform.array, span);
+  }
   void trap_after(const tree::Assemble& rows, Span span) { trap_in(rows.array, span); }
 
   void trap_after(const tree::Call& call, Span span) {

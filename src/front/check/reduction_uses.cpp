@@ -104,6 +104,30 @@ bool is_small(const std::optional<ArrayExpr>& argument) {
   return value && value->type.kind == Type::Kind::small;
 }
 
+/// In `dot(g[r], t[event])` the bare `event` gives the reduction a region, so its elements are
+/// small arrays. If the library's own code cannot take those, its message would not say why it got
+/// them.
+void refuse_small_elements(Context& context, ReductionName reduction, const Domain& domain,
+                           const Arguments& arguments, Span span) {
+  const auto inputs = std::span(arguments).subspan(reduction.syntax->parameters.size());
+  if (!reduction.module->is_library || !domain.has_adopted || domain.reads.empty() ||
+      !std::ranges::all_of(inputs, is_small))
+    return;
+  const Span bare = domain.reads[0].span;
+  const auto fold_them = [&, domain] {
+    fold(context, reduction, domain,
+         bind_arguments(context, signature_of(reduction), arguments, span), span);
+  };
+  if (would_pass(context, fold_them)) return;
+  throw Mistake(
+      "operand-types", bare,
+      "{} has no subscript, so `{}` runs over all of it, and its elements are small arrays",
+      quote(context, bare), reduction.syntax->name.text)
+      .help(
+          "to run along the small arrays, name the index and write it, as in "
+          "`[r in R] w = dot(a[r], b[key[r]])`");
+}
+
 /// Whether the use is a formula of its own, and so gives one result for any groups that it meets.
 enum class Joining { nothing, fields };
 
@@ -135,6 +159,7 @@ CheckedUse check_use(Context& context, const Syntax& call, Form form,
     close_domain(context, *domain, point_region(), call.span);
   if (!domain->region)
     return {fold_small(context, *reduction, *domain, std::move(arguments), call.span)};
+  refuse_small_elements(context, *reduction, *domain, arguments, call.span);
   const CallBinding binding =
       bind_arguments(context, signature_of(*reduction), std::move(arguments), call.span);
   domain->inputs = values_of(binding);

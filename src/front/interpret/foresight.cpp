@@ -36,14 +36,12 @@ std::optional<double> size_of_region(const Value& region) {
 class Seer {
  public:
   Seer(const Program& program, const Settings& settings, Tuned tuned)
-      : program_(program), settings_(settings) {
+      : program_(program), inputs_(program, settings) {
     for_each_node<Assign>(program, [&](const Assign& assign, Span) {
       const Expr* root = &assign.target;
       while (root->op != Op::variable) root = &root->operands[0];
       changing_.emplace(root->id);
     });
-    for_each_node<Write>(
-        program, [&](const Write& write, Span) { writes_paths_ |= write.file.name.empty(); });
     for (const Parameter& parameter : program.parameters) {
       if (parameter.is_tunable && tuned == Tuned::least) tuned_.insert(parameter.variable);
       const auto& [name, type, span] = program.variables[parameter.variable];
@@ -70,7 +68,7 @@ class Seer {
 
   template <class Node>
   void visit(const Node& node) {
-    if constexpr (std::is_same_v<Node, Read> || std::is_same_v<Node, Fourier> ||
+    if constexpr (std::is_same_v<Node, Read> || std::is_same_v<Node, Transform> ||
                   std::is_same_v<Node, Assemble>)
       if (const auto array = names_[node.array].array) arrays_[*array].is_filled_otherwise = true;
   }
@@ -89,7 +87,13 @@ class Seer {
                                                       : std::nullopt;
   }
 
-  void visit(const Measure& measure) { values_[measure.variable] = extent_in_file(measure); }
+  void visit(const Measure& measure) {
+    const Array& array = program_.arrays[measure.array];
+    const auto extent = inputs_.extent(
+        measure.file, {array.name, array.element, files::Shape(array.rank), array.factors},
+        measure.dimension);
+    values_[measure.variable] = extent ? Value(to_bytes(*extent)) : std::nullopt;
+  }
 
   void visit(const DeclareArray& declare) {
     const Named& named = names_[declare.array] = {arrays_.size(), evaluate(declare.region), times_};
@@ -166,23 +170,6 @@ class Seer {
   }
 
   /// A file that the program may write first would tell of an earlier run.
-  Value extent_in_file(const Measure& measure) const try {
-    const File& file = measure.file;
-    const bool has_fixed_path = file.path.size() == 1 && !file.path[0].value && !writes_paths_;
-    if (file.name.empty() && !has_fixed_path) return {};
-    const files::Location location =
-        file.name.empty()
-            ? files::for_array(files::locate(file.path[0].literal, settings_.input_directory),
-                               file.subject)
-            : files::find_input(file.name, settings_.input_directory, settings_.bindings);
-    const Array& array = program_.arrays[measure.array];
-    return to_bytes(files::measure(
-        location, {array.name, array.element, files::Shape(array.rank), array.factors},
-        measure.dimension));
-  } catch (const std::runtime_error&) {
-    return {};  // Whoever reads it reports any fault.
-  }
-
   Value evaluate(const Expr& expr) {
     if (expr.op == Op::element || expr.op == Op::reduce || expr.op == Op::call ||
         expr.op == Op::extern_call || expr.op == Op::fill_small ||
@@ -243,10 +230,9 @@ class Seer {
   }
 
   const Program& program_;
-  const Settings& settings_;
+  const InputShapes inputs_;
   std::set<VariableId> changing_, tuned_;
   std::size_t first_in_branch_ = 0;  // Of `arrays_`, if a tunable decides the branch at hand.
-  bool writes_paths_ = false;
   std::map<VariableId, Value> given_, values_;
   std::map<ArrayId, Named> names_;
   std::set<FunctionId> active_;
@@ -256,6 +242,26 @@ class Seer {
 };
 
 }  // namespace
+
+InputShapes::InputShapes(const Program& program, Settings settings)
+    : settings_(std::move(settings)) {
+  for_each_node<Write>(program,
+                       [&](const Write& write, Span) { writes_paths_ |= write.file.name.empty(); });
+}
+
+std::optional<std::int64_t> InputShapes::extent(const File& file, const files::Declared& array,
+                                                int dimension) const try {
+  const bool has_fixed_path = file.path.size() == 1 && !file.path[0].value && !writes_paths_;
+  if (file.name.empty() && !has_fixed_path) return {};
+  const files::Location location =
+      file.name.empty()
+          ? files::for_array(files::locate(file.path[0].literal, settings_.input_directory),
+                             file.subject)
+          : files::find_input(file.name, settings_.input_directory, settings_.bindings);
+  return files::measure(location, array, dimension);
+} catch (const std::runtime_error&) {
+  return {};  // Whoever reads it reports any fault.
+}
 
 std::vector<ForeseenArray> foresee_arrays(const Program& program, const Settings& settings,
                                           Tuned tuned) {

@@ -6,9 +6,23 @@
 #include <optional>
 #include <vector>
 
+#include "base/files/reader.h"
 #include "front/interpret/interpret.h"
 
 namespace tessel::interpret {
+
+/// The shapes of the files that are there before the program runs.
+class InputShapes {
+ public:
+  InputShapes(const tree::Program& program, Settings settings);
+  /// As tree::Measure will find it. Reads the file's header.
+  std::optional<std::int64_t> extent(const tree::File& file, const files::Declared& array,
+                                     int dimension) const;
+
+ private:
+  Settings settings_;
+  bool writes_paths_ = false;
+};
 
 /// One declaration of an array. A function's has one for each call.
 struct ForeseenArray {

@@ -132,7 +132,7 @@ class Interpreter {
   /// If the array is declared `sparse`.
   void drop_signs_of_zeros(tree::ArrayId id, const std::vector<std::int64_t>& positions);
   Flow run(const tree::Assemble& stmt, Span span);
-  Flow run(const tree::Fourier& stmt, Span span);
+  Flow run(const tree::Transform& stmt, Span span);
   Flow run(const tree::Read& stmt, Span span);
   Flow run(const tree::Write& stmt, Span span);
   std::string show(const tree::Text& text);

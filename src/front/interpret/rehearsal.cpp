@@ -73,7 +73,7 @@ struct Changes {
             if constexpr (std::is_same_v<Node, Assign>) variables.emplace(whole_of(node.target).id);
             if constexpr (std::is_same_v<Node, DeclareArray>) declared.insert(node.array);
             if constexpr (std::is_same_v<Node, Parallel> || std::is_same_v<Node, Read> ||
-                          std::is_same_v<Node, Fourier> || std::is_same_v<Node, Assemble>)
+                          std::is_same_v<Node, Transform> || std::is_same_v<Node, Assemble>)
               arrays.insert(node.array);
             if constexpr (std::is_same_v<Node, Call>) add(program, node);
             writes |= std::is_same_v<Node, Write>;
@@ -247,7 +247,7 @@ class Rehearsal : public Metered {
   Flow rehearse(const Print&, const Stmt&) { return Flow::next; }
   Flow rehearse(const Write&, const Stmt&) { throw Unknown(); }
   Flow rehearse(const Ask&, const Stmt&) { throw Unknown(); }
-  Flow rehearse(const Fourier&, const Stmt&) { throw Unknown(); }
+  Flow rehearse(const Transform&, const Stmt&) { throw Unknown(); }
   Flow rehearse(const Assemble&, const Stmt&) { throw Unknown(); }
 
   Flow rehearse(const Loop& loop, const Stmt& stmt) {

@@ -10,6 +10,7 @@
 #include "base/files/reader.h"
 #include "base/files/writer.h"
 #include "base/kernel/ranges.h"
+#include "base/sort_keys.h"
 #include "base/types/scalars.h"
 #include "base/types/values.h"
 #include "front/interpret/interpreter.h"
@@ -216,14 +217,27 @@ Flow Interpreter::run(const tree::Assemble& stmt, Span) {
   return Flow::next;
 }
 
-Flow Interpreter::run(const tree::Fourier& stmt, Span) {
+Flow Interpreter::run(const tree::Transform& stmt, Span) {
   Array &source = *array(stmt.source), &target = *array(stmt.array);
   if (source.elements.empty()) return Flow::next;
+  if (const Sorted* sorted = std::get_if<Sorted>(&stmt.kind)) {
+    std::vector<SortItem> items;
+    with_scalar(program_.arrays[stmt.source].element, [&]<class Number>(Number) {
+      if constexpr (std::is_arithmetic_v<Number>)
+        for (std::int64_t p = 0; p < source.region[0].count; ++p)
+          items.push_back(sort_item(*sorted, from_bytes<Number>(source.at(p)),
+                                    kernel::range_index(source.region[0], p)));
+    });
+    std::ranges::stable_sort(items, {}, &SortItem::key);
+    for (std::int64_t p = 0; p < std::ssize(items); ++p)
+      std::memcpy(target.at(p), &items[p].load, target.element_bytes);
+    return Flow::next;
+  }
   const files::Shape shape = shape_of(source.region);
   const std::int64_t from = shape[stmt.dimension], to = target.region[stmt.dimension].count;
   const std::int64_t step = files::packed_strides(shape)[stmt.dimension];
-  const auto transform =
-      fourier::Transform::make(stmt.kind, program_.arrays[stmt.source].element, std::max(from, to));
+  const auto transform = fourier::Transform::make(
+      std::get<fourier::Kind>(stmt.kind), program_.arrays[stmt.source].element, std::max(from, to));
   for (std::int64_t i = 0; i < files::volume(shape) / from; ++i) {
     const fourier::Line line{reinterpret_cast<char*>(source.at(i / step * from * step + i % step)),
                              reinterpret_cast<char*>(target.at(i / step * to * step + i % step))};

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/fourier/transform.h"
+#include "base/sorted.h"
 #include "base/types/subnormals.h"
 #include "base/types/text_verb.h"
 #include "front/tree/expr.h"
@@ -89,10 +90,11 @@ struct Parallel {
   std::vector<Expr> updated_keys;
 };
 
-/// Transforms each line of `source` along one dimension, into `array`, which was declared for it.
-/// The two regions differ only in that dimension, and only if one side is real.
-struct Fourier {
-  fourier::Kind kind;
+/// Transforms or sorts each line of `source` along one dimension, into `array`, which was declared
+/// for it. The two regions differ only in that dimension, and only if one side of a Fourier
+/// transform is real. What is sorted has one dimension, of real scalars.
+struct Transform {
+  std::variant<fourier::Kind, Sorted> kind;
   int dimension = 0;
   ArrayId source, array;
 };
@@ -185,7 +187,7 @@ struct Write {
 };
 
 struct Stmt {
-  std::variant<Declare, Assign, DeclareArray, Parallel, Assemble, Fourier, If, Loop, Break,
+  std::variant<Declare, Assign, DeclareArray, Parallel, Assemble, Transform, If, Loop, Break,
                Continue, Call, Return, Print, Fail, Measure, Ask, Read, Write>
       node;
   Span span;

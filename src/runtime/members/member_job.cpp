@@ -96,6 +96,7 @@ struct MemberJob::Engine {
       : worker(host.setting_.job, host.endpoint_, host),
         files(worker, host.events_, host.handlers_.ask) {
     worker.member_files = &files;
+    worker.costs = host.setting_.costs;
     // The next member gets this registry, and its bits may not show who came before.
     if (worker.team.tiles() == 1) worker.instances.registry().ignore_offers();
   }
@@ -118,15 +119,16 @@ MemberJob::Setting MemberJob::setting_for(const Worker& outer, std::uint32_t bod
   job.processes = teams.size();
   job.tiles = teams.tiles();
   job.first_period_s = outer.progress.splits.first_period_s;
-  job.profile = job.survey = job.keeps_inputs = false;
-  return {std::move(job),
-          outer.team.own_tiles().begin,
-          outer.host.saves(),
-          outer.host.takes_snapshots(),
-          outer.host.lists_inputs(),
-          outer.host.machine(),
-          outer.team.endpoint().seats(),
-          may_read_files(plan) ? outer.host.lender() : nullptr};
+  job.survey = job.keeps_inputs = false;
+  return {.job = std::move(job),
+          .own_tile = outer.team.own_tiles().begin,
+          .saves = outer.host.saves(),
+          .takes_snapshots = outer.host.takes_snapshots(),
+          .lists_inputs = outer.host.lists_inputs(),
+          .machine = outer.host.machine(),
+          .workers_on_machine = outer.team.endpoint().seats(),
+          .lender = may_read_files(plan) ? outer.host.lender() : nullptr,
+          .costs = outer.costs->bodies[body]};
 }
 
 MemberJob::MemberJob(Setting setting, transport::Tunnel::Mouth mouth, Handlers handlers)
@@ -161,6 +163,8 @@ void MemberJob::run(const Task& task) {
   try {
     for (bool resumes = bool(task.state);; resumes = false) {
       if (!resumes) begin_member(task);
+      whereabouts()->member.show(kernel::range_index(terms_->range, done.end),
+                                 engine_->worker.progress.iterations);
       engine_->files.begin_member(done.end);
       engine_->worker.seals.begin_member();
       pauses_.begin_member();
@@ -176,6 +180,7 @@ void MemberJob::run(const Task& task) {
   } catch (const UserError& error) {
     fail(error);
   }
+  whereabouts()->spot = job::SourceSpot{};
   last_copy_.reset();
   has_given_back_ = done.end < task.batch.end;
   hand_over(/*ends_task=*/true);
@@ -334,6 +339,7 @@ void MemberJob::end_iteration(std::int64_t iteration,
                               const std::function<job::Snapshot()>& snapshot,
                               const std::function<void()>& progress) {
   leave_if_abandoned();
+  whereabouts()->member.iteration.store(iteration, std::memory_order_relaxed);
   if (setting_.saves && iteration % kSaveInterval == 0) {
     pause(iteration, snapshot(), Urgency::wants_save);
   } else if (setting_.takes_snapshots && pauses_.is_due(iteration)) {

@@ -47,6 +47,9 @@ class MemberJob final : job::Host {
     const files::Lender* lender = nullptr;  // The worker's, which it uses while its members run.
     const std::atomic<bool>* is_abandoned = nullptr;
     std::shared_ptr<LentSeals> lent_seals = std::make_shared<LentSeals>();
+    std::shared_ptr<StepCosts> costs;
+    /// Of the member that is running. The job's own may be gone while an abandoned one runs on.
+    std::shared_ptr<job::Whereabouts> whereabouts = std::make_shared<job::Whereabouts>();
   };
   struct Handlers {
     std::function<void(Finished)> on_finished;
@@ -99,6 +102,7 @@ class MemberJob final : job::Host {
   void wrote(const std::vector<job::Output>& /*writes*/) override {}
   std::string machine() const override { return setting_.machine; }
   files::Lender* lender() override { return lender_.get(); }
+  job::Whereabouts* whereabouts() override { return setting_.whereabouts.get(); }
   bool saves() const override { return setting_.saves; }
   bool takes_snapshots() const override { return setting_.takes_snapshots; }
   void save_interim(job::Point point, const std::function<job::Snapshot()>& snapshot,

@@ -45,6 +45,10 @@ Post::Post(Worker& worker, Runner& runner, std::shared_ptr<const Terms> terms,
 }
 
 Post::~Post() {
+  if (shown_ != nullptr) {
+    shown_->members = shown_->finished_members = 0;
+    shown_->member.spot = job::SourceSpot{};
+  }
   endpoint_.end_errand(*this);
   endpoint_.share_core(nullptr);
   endpoint_.sleep_lightly(false);
@@ -157,11 +161,24 @@ bool Post::advance() {
   }
   has_moved |= answer_questions();
   has_moved |= look_for_save();
+  if (shown_ != nullptr) show_progress();
   if (!has_moved && !should_ask_for_save()) return false;
   if (dealer_) deal();
   tell_of_progress();
   start_tasks();
   return true;
+}
+
+void Post::show_progress() {
+  constexpr auto kRelaxed = std::memory_order_relaxed;
+  if (dealer_) {
+    shown_->members.store(terms_->range.count, kRelaxed);
+    shown_->finished_members.store(dealer_->finished(), kRelaxed);
+  }
+  if (leader_ != endpoint_.rank()) return;
+  const job::Whereabouts& own = runner_.whereabouts();
+  shown_->member.show(own.member.index, own.member.iteration);
+  shown_->member.spot.store(own.spot, kRelaxed);
 }
 
 // A worker's side.

@@ -123,6 +123,8 @@ class Post final : transport::Errand {
   std::size_t send_parcels(std::int64_t first, Parcels parcels);
   void start_tasks();
   void tell_of_progress();
+  /// For `tessel status`. A waiting worker comes by at least ten times a second.
+  void show_progress();
   bool answer_questions();
   /// Lets members go further if more is saved. Returns whether anything has changed.
   bool look_for_save();
@@ -132,6 +134,8 @@ class Post final : transport::Errand {
 
   Worker& worker_;
   transport::Endpoint& endpoint_;
+  /// Null in an inner loop.
+  job::Whereabouts* const shown_ = worker_.member_files ? nullptr : worker_.host.whereabouts();
   const transport::Tag tag_;
   Runner& runner_;
   std::shared_ptr<const Terms> terms_;

@@ -133,7 +133,8 @@ Runner::Runner(Worker& worker, std::uint32_t body, Teams teams)
     : tunnel_(tunnel_to_team(worker.team.endpoint(), teams)), desk_(std::make_shared<Desk>()) {
   desk_->setting = MemberJob::setting_for(worker, body, teams);
   lent_seals_ = desk_->setting.lent_seals;
-  job::Whereabouts* const whereabouts = worker.host.whereabouts();
+  whereabouts_ = desk_->setting.whereabouts;
+  job::Whereabouts* const whereabouts = worker.member_files ? nullptr : worker.host.whereabouts();
   desk_->places = whereabouts != nullptr ? whereabouts->member_threads : inner_places;
   desk_->mouth = tunnel_.open();
   desk_->mouth->options.is_over = &desk_->is_abandoned;

@@ -30,6 +30,7 @@ class Runner {
   /// Checks what the members have left, on the calling thread, unless one is still running.
   void check_seals();
   LentSeals& lent_seals() { return *lent_seals_; }
+  const job::Whereabouts& whereabouts() const { return *whereabouts_; }
   /// Between the thread and its team on other machines. Returns whether there were any.
   bool carry_messages() { return tunnel_.advance(); }
 
@@ -42,6 +43,7 @@ class Runner {
   transport::Tunnel tunnel_;
   std::shared_ptr<Desk> desk_;
   std::shared_ptr<LentSeals> lent_seals_;
+  std::shared_ptr<const job::Whereabouts> whereabouts_;
   std::thread thread_;  // Started by the first task.
 };
 

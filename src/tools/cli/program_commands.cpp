@@ -5,6 +5,7 @@
 
 #include "cluster/launch/run.h"
 #include "compiler/compiler.h"
+#include "front/interpret/foresight.h"
 #include "front/interpret/laws.h"
 #include "front/tree/walk.h"
 #include "tools/cli/file_checks.h"
@@ -44,6 +45,17 @@ nlohmann::json names_in(const tree::Program& program) {
           {"outputs", outputs}};
 }
 
+compiler::Settings settings_of(const LoadedProgram& program) {
+  interpret::InputShapes shapes(
+      program.tree, {.input_directory = program.input_directory, .bindings = program.bindings});
+  return {program.parameters, [shapes = std::move(shapes)](
+                                  const tree::File& file, const plan::Array& array, int dimension) {
+            return shapes.extent(
+                file, {array.name, array.element, files::Shape(array.rank), array.factors},
+                dimension);
+          }};
+}
+
 /// Storage is chosen from the inputs, so this runs the program's beginning.
 ExitStatus survey(const ExplainOptions& options, const compiler::Compiled& compiled) {
   const LoadedProgram program = load(options.program, LoadFor::run);
@@ -79,8 +91,9 @@ ExitStatus explain_program(const ExplainOptions& options) {
   if (options.kernels) show(compiler::dump_kernels(compiled));
   if (options.kernels) return ExitStatus::done;
   const auto detail = options.all ? compiler::Detail::all : compiler::Detail::brief;
-  show(options.json ? compiler::explain_json(compiled, program.parameters)
-                    : compiler::explain(compiled, detail, program.parameters));
+  const compiler::Settings settings = settings_of(program);
+  show(options.json ? compiler::explain_json(compiled, settings)
+                    : compiler::explain(compiled, detail, settings));
   using compiler::ScalarLoops;
   if (!options.json)
     show(explain_scalar_loops(compiled, options.vectors ? ScalarLoops::all : ScalarLoops::evident));

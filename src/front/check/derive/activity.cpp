@@ -14,7 +14,7 @@ bool is_level(Builtin function) {
 
 NameSet sources_of(const Stmt& statement) {
   NameSet sources;
-  if (const auto* transform = std::get_if<tree::Fourier>(&statement.node))
+  if (const auto* transform = std::get_if<tree::Transform>(&statement.node))
     sources.insert(transform->source);
   const auto add = [&](const Expr& expr) {
     for_each_source(expr, [&](const Expr& read) { sources.insert(Name::of(read)); });

@@ -129,7 +129,7 @@ void rename_reads(Stmt& code, Name old, Name fresh) {
       part.id = fresh.id;
   });
   for_each_statement(code, [&](Stmt& statement) {
-    auto* transform = std::get_if<tree::Fourier>(&statement.node);
+    auto* transform = std::get_if<tree::Transform>(&statement.node);
     if (transform && Name(transform->source) == old) transform->source = fresh.array();
   });
 }

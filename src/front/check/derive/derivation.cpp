@@ -60,7 +60,7 @@ void add_reads(const Context& context, const Stmt& statement, NameSet& names) {
       if (part->op == Op::small_element) add_reads(context, part->operands[1], names);
     return add_reads(context, assign->value, names);
   }
-  if (const auto* transform = std::get_if<tree::Fourier>(&statement.node))
+  if (const auto* transform = std::get_if<tree::Transform>(&statement.node))
     names.insert(transform->source);
   if (const auto* write = std::get_if<tree::Write>(&statement.node)) names.insert(write->array);
   for_each_expression(statement, [&](const Expr& expr) { add_reads(context, expr, names); });
@@ -78,7 +78,8 @@ std::optional<Name> target_of(const Stmt& statement) {
     return Name::of(assign->target);
   if (const auto* store = std::get_if<tree::Parallel>(&statement.node)) return store->array;
   if (const auto* rows = std::get_if<tree::Assemble>(&statement.node)) return rows->array;
-  if (const auto* transform = std::get_if<tree::Fourier>(&statement.node)) return transform->array;
+  if (const auto* transform = std::get_if<tree::Transform>(&statement.node))
+    return transform->array;
   if (const auto* read = std::get_if<tree::Read>(&statement.node)) return read->array;
   return declared_by(statement);
 }

@@ -183,9 +183,13 @@ class Follower {
       value = under(site_.guards, under(site_.ranges, under(store->subscripts, of(store->value))));
     } else if (const Expr* formula = stored_value(statement)) {
       value = of(*formula);
-    } else if (const auto* transform = std::get_if<tree::Fourier>(&statement.node)) {
+    } else if (const auto* transform = std::get_if<tree::Transform>(&statement.node)) {
       value = of(transform->source, {});
-      if (transform->kind == fourier::Kind::irfft) value = real_linear(value, {}, "irfft");
+      const auto* kind = std::get_if<fourier::Kind>(&transform->kind);
+      if (!kind)
+        value = not_linear({value}, statement.span, "sort");
+      else if (*kind == fourier::Kind::irfft)
+        value = real_linear(value, {}, "irfft");
     } else if (const auto* declare = std::get_if<tree::DeclareArray>(&statement.node)) {
       value = under(std::span(&declare->region, 1), {});
     } else if (std::holds_alternative<tree::Declare>(statement.node)) {

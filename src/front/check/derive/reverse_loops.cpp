@@ -341,7 +341,7 @@ class LoopReversal {
   bool is_read_in_place(ArrayId array) const {
     bool is_transformed = false;
     for_each_statement(trip_.backward, [&](const Stmt& statement) {
-      const auto* transform = std::get_if<tree::Fourier>(&statement.node);
+      const auto* transform = std::get_if<tree::Transform>(&statement.node);
       is_transformed |= transform && transform->source == array;
     });
     return !is_transformed && !any_expr(trip_.backward, [&](const Expr& part) {
@@ -509,7 +509,7 @@ bool has_independent_trips(const Derivation& derivation, const Stmt& statement) 
   });
   for_each_statement(loop.body, [&](const Stmt& inner) {
     const auto* store = std::get_if<tree::Parallel>(&inner.node);
-    const auto* transform = std::get_if<tree::Fourier>(&inner.node);
+    const auto* transform = std::get_if<tree::Transform>(&inner.node);
     if (const auto target = target_of(inner);
         target && target->is_array && totals.contains(*target))
       only_adds &= store && store->update == Combine::add;

@@ -104,9 +104,10 @@ void reverse_assignment(Derivation& derivation, const Stmt& statement, const Exp
 
 /// The adjoint of a transform is the opposite one, scaled. Half a spectrum stands for all of it, so
 /// there each frequency counts twice, but for the two that are real.
-void reverse_transform(Derivation& derivation, const tree::Fourier& transform) {
+void reverse_transform(Derivation& derivation, const tree::Transform& transform) {
   Context& context = derivation.context;
-  const auto [kind, dimension, source, target] = transform;
+  const auto [which, dimension, source, target] = transform;
+  const Kind kind = std::get<Kind>(which);
   const Expr samples =
       volume(axis(box_of(derivation, kind == Kind::irfft ? target : source), dimension));
   const auto scaled = [&](Op op, Expr value) {
@@ -137,7 +138,7 @@ void reverse_transform(Derivation& derivation, const tree::Fourier& transform) {
                         : kind == Kind::ifft ? Kind::fft
                         : kind == Kind::rfft ? Kind::irfft
                                              : Kind::rfft;
-  emit(context, tree::Fourier{opposite, dimension, ArrayId(seed.id), ArrayId(back.id)},
+  emit(context, tree::Transform{opposite, dimension, ArrayId(seed.id), ArrayId(back.id)},
        derivation.place);
   const Expr value = scaled(kind == Kind::fft || kind == Kind::rfft ? Op::multiply : Op::divide,
                             kind == Kind::irfft ? weighted(site, back, 2) : back);
@@ -149,7 +150,7 @@ void reverse_transform(Derivation& derivation, const tree::Fourier& transform) {
 void reverse_store(Derivation& derivation, const Stmt& statement) {
   if (const Expr* value = stored_value(statement))
     return reverse_assignment(derivation, statement, *value);
-  if (const auto* transform = std::get_if<tree::Fourier>(&statement.node))
+  if (const auto* transform = std::get_if<tree::Transform>(&statement.node))
     return reverse_transform(derivation, *transform);
   if (const auto* read = std::get_if<tree::Read>(&statement.node)) {
     const auto [site, element] = whole(derivation, read->array);

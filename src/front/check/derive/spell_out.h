@@ -1,6 +1,6 @@
-// Two things have no rule of their own: a reduction other than a sum, and a function that reads an
-// active array for each element. They are spelled out as plainer statements, and those are derived.
-// The forward code keeps its own spelling, and so its speed and its bits.
+// Three things have no rule of their own: a reduction other than a sum, a sort, and a function that
+// reads an active array for each element. They are spelled out as plainer statements, and those are
+// derived. The forward code keeps its own spelling, and so its speed and its bits.
 #pragma once
 
 #include "front/check/derive/sites.h"

@@ -2,6 +2,7 @@
 // becomes a block: each variable is an array over the site, and its loops run in step.
 #include <algorithm>
 
+#include "front/check/arrays.h"
 #include "front/check/derive/activity.h"
 #include "front/check/derive/flatten.h"
 #include "front/check/derive/jumps.h"
@@ -114,6 +115,16 @@ class Spreader {
   Substitution elements_;
 };
 
+/// As `x[argsort(x)]`.
+void spell_sort(Derivation& derivation, const tree::Transform& sort) {
+  const auto [site, sorted] = whole(derivation, sort.array);
+  const Expr order = declare_over(derivation, site, Type::integer());
+  emit(derivation.context, tree::Transform{Sorted::indices, 0, sort.source, ArrayId(order.id)},
+       derivation.place);
+  emit_store(derivation, site, sorted,
+             element_at(derivation.context, sort.source, {order}, derivation.place));
+}
+
 }  // namespace
 
 Expr spell_call(Derivation& derivation, const Site& site, const Expr& call) {
@@ -134,6 +145,9 @@ Expr spell_call(Derivation& derivation, const Site& site, const Expr& call) {
 }
 
 std::optional<Block> spelled_out(Derivation& derivation, const Stmt& statement) {
+  if (const auto* sort = std::get_if<tree::Transform>(&statement.node);
+      sort && std::holds_alternative<Sorted>(sort->kind))
+    return collect(derivation.context, [&] { spell_sort(derivation, *sort); });
   const Expr* value = stored_value(statement);
   if (!value || !is_varied(derivation, *value)) return std::nullopt;
   const bool is_reduction = value->op == Op::reduce && !has_rule(derivation.context, *value);
