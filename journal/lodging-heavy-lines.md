@@ -42,6 +42,22 @@ The constants were chosen on that survey. On another, of 2500³ cells and 50,000
 **Wrong guesses.** Weight at every level made lumps that no cut can divide, and their neighbours got too much. And we took the remaining unevenness for the sample's noise, but three times the sample left it.
 The median tile has 1.036, since crowds and ballast take that share of the tiles. So 1.06 would leave 2% for everything else, where one plane of a tile is 1.5%.
 
+## The two targets pull apart
+A later search found no constants that meet both 1.06 and 1.4, and changed none. The median tile's 1.036 is 2.2% for the hedge against cheap cells and 2.0% of ballast.
+
+| | Tile's work | With cheap cells | Nonzeros | Machine's bytes | Chosen cuts |
+|---|--:|--:|--:|--:|--:|
+| As it is | 1.103 | 1.25 | 4.8 | 1.45 | 4,000 |
+| Every node is fitted unless the rule is within 0.5% | 1.103 | 1.23 | 4.8 | 1.49 | 31,000 |
+| Half the hedge | 1.087 | 1.34 | 5.4 | 1.61 | 4,700 |
+| A third of the hedge, and as much ballast as now | 1.102 | 1.42 | 6.1 | 1.48 | 4,100 |
+| 0.7 of what crowds add as ballast, for a half | 1.107 | 1.25 | 4.8 | 1.44 | 3,800 |
+| 0.8, and half the ballast for lines | 1.102 | 1.23 | 4.7 | 1.54 | 3,700 |
+
+**Closer fitting does nothing,** which we had not expected. A tile keeps rows of 256 cells or more, so it is about 30 × 30 × 340 and a plane is 3% of it, not 1.5%. Following only one ray in 16 also blurs each tile's count by about 0.6%.
+Shorter rows might reach 1.06, but would need timing on every sweep. **It is not worth it:** with every machine's work cut to 1.06 the replay gains 0.06 ms of 5.2, and at 1.00 only 0.12.
+Without the halo it gains 0.18, and without the rays' bytes 0.52. About 0.4 of those are the mean machine's four hops and bytes, which no layout changes. They would have to overlap the sweep.
+
 ## What is left
 - With 1.5 ms of noise on each node once a second, the model gave 6.4 to 6.5 ms before and after. The gain shows only when nodes are quiet.
 - Lodging more than the first cells does not pay. Fifteen cells from the station, a machine's rays hardly share a column, so as many bytes would travel the other way.

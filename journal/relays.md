@@ -31,7 +31,7 @@ The third column also has the work that lets survivors keep their processes. At 
 By `perf`, on cores of their own, a takeover took 0.46 ms at 250 machines and 0.36 at 600, and 0.26 once no round trips were timed meanwhile. A start took 1.24, 1.07 and 0.98.
 In the simulator the coordinator of 1,000 machines keeps under 100 connections. Of 65 real ones it has 36.
 
-**A wrong premise.** The figures that set this task, 2.5 ms at a start and 3.1 at a takeover, came from a host with a load of 90 to 300, and the latter from 64 machines. On a calmer one the old build met the first target already. Relays do nothing for a start.
+**A wrong premise.** The figures that set this task, 2.5 ms at a start and 3.1 at a takeover, came from a host with a load of 90 to 300, and the latter from 64 machines. On a calmer one the old build met the first target already. [Ushers](starting-thousands.md#the-third-round) later brought relays to the start.
 
 ## What the checks found
 The first version passed 2,000 schedules of the simulator, and had two ways to reorder messages. A protocol that shrugs off a late heartbeat is a poor test of an order.
@@ -51,7 +51,6 @@ The coordinator sends `End` and then writes its dismissal. The keeper hears that
 Now the keeper writes the same dismissal before it closes. The test uses `tessel stop` again, and another freezes the coordinator between its two steps.
 
 ## What is left
-- **A start still has a handshake with each machine,** which is half of its 1 ms. Seekers could go by an "usher", one of the first few addresses in the directory. That would gain about 1.4 s at 2,000. The follower would then choose the way, which this layer does not allow yet.
 - A successor is a holder, so it coordinates beside its workers. Spares would need the whole roster to be heirs.
 - `ticks::calling_all` still lets the first heir of 2,000 machines take 10 s before the next stands. It could be far less now, but a test pins it.
 - The link between the coordinator and a relayed machine is tested only by the coordinator's own probes.

@@ -33,6 +33,16 @@ class Phase(NamedTuple):
     number: int
 
 
+class Noise(NamedTuple):
+    """So often a second, at random, each machine loses one of these stretches of a sweep."""
+
+    rate: float
+    stretches_s: list[float]
+
+
+SILENCE = Noise(0, [])
+
+
 @dataclass
 class Machine:
     cells: int = 0
@@ -91,9 +101,9 @@ def lay_out(survey: Survey, count: int, workers: int) -> list[Machine]:
 
 
 class Replay:
-    def __init__(self, machines: list[Machine], sweep_s: float, link_bytes_a_s: float, latency_s: float, noise_s: float = 0) -> None:
-        """`sweep_s` is the mean tile's. About once a second, at random, each machine loses `noise_s` of a sweep."""
-        self.machines, self.sweep_s, self.link, self.latency_s, self.noise_s = machines, sweep_s, link_bytes_a_s, latency_s, noise_s
+    def __init__(self, machines: list[Machine], sweep_s: float, link_bytes_a_s: float, latency_s: float, noise: Noise = SILENCE) -> None:
+        """`sweep_s` is the mean tile's."""
+        self.machines, self.sweep_s, self.link, self.latency_s, self.noise = machines, sweep_s, link_bytes_a_s, latency_s, noise
         self.chance = random.Random(0)
         self.in_flight: list[tuple[float, int, float, tuple[int, Phase]]] = []  # By when the first byte arrives.
         self.ends = [0.0] * REPLAYED
@@ -120,7 +130,7 @@ class Replay:
                 yield from wait("values", hop)
             for instalment in range(INSTALMENTS):
                 seconds = self.sweep_s * machine.work / INSTALMENTS
-                now += seconds + (self.noise_s if self.chance.random() < seconds else 0)
+                now += seconds + (self.chance.choice(self.noise.stretches_s) if self.chance.random() < seconds * self.noise.rate else 0)
                 if instalment == INSTALMENTS - 1:
                     send("sums", 0)
                 send("halo", instalment)

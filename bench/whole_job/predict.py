@@ -18,11 +18,12 @@ import math
 import sys
 import tempfile
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 sys.path.extend(str(Path(__file__).resolve().parents[2] / folder) for folder in ("bench", "bench/real_size", "tests"))
+import noise
 from counts import count_control, count_files
-from iteration import INSTALMENTS, Machine, Replay, lay_out
+from iteration import INSTALMENTS, Machine, Noise, Replay, lay_out
 from rays import NONZEROS_A_CELL, Survey
 from recovery_counts import MACHINES, count_recovery, time_recall
 from support import Tessel
@@ -46,8 +47,6 @@ class Assumed:
     memory_gb_s: float = 170
     link_gb_s: float = 3
     latency_us: float = 50
-    noise_ms: float = 0.4  # The most that a node's tick takes from a worker. Each node ticks at its own time.
-    look_ms: float = 1.5  # That all nodes take for their gauges, at each whole second of their clocks.
     clock_spread_ms: float = 10
     disk_gb_s: float = 2
     sync_ms: float = 1
@@ -67,9 +66,11 @@ class Assumed:
     def sweep_s(self) -> float:
         return self.cells_a_machine * self.swept_bytes_a_cell / (1e9 * self.memory_gb_s)
 
-    def replay(self, machines: list[Machine]) -> float:
-        seconds = Replay(machines, self.sweep_s, 1e9 * self.link_gb_s, self.latency_us / 1e6, self.noise_ms / 1e3).seconds_an_iteration()
-        return seconds + self.look_ms / 1e3 * min(1, seconds + self.clock_spread_ms / 1e3)  # The share of iterations that meet a look.
+    def replay(self, machines: list[Machine], counts: dict[str, Any]) -> float:
+        stray = Noise(len(counts["stray_stretches_s"]) / noise.SECONDS, counts["stray_stretches_s"])
+        seconds = Replay(machines, self.sweep_s, 1e9 * self.link_gb_s, self.latency_us / 1e6, stray).seconds_an_iteration()
+        # What the nodes do in step holds up each iteration that meets it on any machine.
+        return seconds + counts["node_s_in_step_a_s"] * (seconds + self.clock_spread_ms / 1e3)
 
 
 class Term(NamedTuple):
@@ -85,10 +86,10 @@ def with_saves(iteration_s: float, save_s: float) -> float:
 
 
 class Model:
-    def __init__(self, site: Assumed, counts: dict[str, float], machines: list[Machine]) -> None:
+    def __init__(self, site: Assumed, counts: dict[str, Any], machines: list[Machine]) -> None:
         self.site, self.counts = site, counts
         self.cells = site.cells_a_machine * site.machines
-        self.iteration_s = site.replay(machines)
+        self.iteration_s = site.replay(machines, counts)
         self.saved_bytes = counts["saved_bytes_a_cell"] * max(machine.cells for machine in machines)
         # Half of what a machine writes comes over its link.
         self.save_s = self.saved_bytes / (1e9 * min(site.disk_gb_s, 2 * site.link_gb_s)) + counts["syncs_a_save"] * site.sync_ms / 1e3
@@ -156,11 +157,11 @@ def show(title: str, terms: list[Term]) -> float:
     return total.seconds
 
 
-def counts_of_build(kept: Path | None) -> dict[str, float]:
+def counts_of_build(kept: Path | None) -> dict[str, Any]:
     if kept and kept.exists():
         return json.loads(kept.read_text())
     with tempfile.TemporaryDirectory() as directory, Tessel(directory) as tessel:
-        counts = count_files(tessel) | count_control(tessel) | count_recovery(tessel) | time_recall(tessel)
+        counts = count_files(tessel) | count_control(tessel) | count_recovery(tessel) | time_recall(tessel) | noise.count_noise(tessel)
     if kept:
         kept.write_text(json.dumps(counts, indent=1))
     return counts
@@ -182,7 +183,7 @@ def main() -> None:
     lost_s = show("A recovery", model.recovery())
     halo = sum(machine.bytes_sent("halo") for machine in machines)
     late = sum(size for machine in machines for _, size in machine.sends.get(("halo", INSTALMENTS - 1), ()))
-    few = site.replay(lay_out(site.survey(4), 4, site.workers))
+    few = site.replay(lay_out(site.survey(4), 4, site.workers), counts)
     print(f"\nWith a machine lost each minute, the job keeps {max(0, 1 - lost_s / 60):.0%} of its speed.")
     print(f"Losing the coordinator takes {site.machines * (counts['takeover_s_a_machine'] - counts['recovery_s_a_machine']):.1f} s more.")
     print(f"Without saves, {site.machines} machines have {few / model.iteration_s:.0%} of the efficiency of 4.")

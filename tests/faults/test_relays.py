@@ -44,3 +44,17 @@ def test_whoever_finds_the_directory_closed_also_finds_why(integer_job):
     job.client.wait(75)
     kinds = {kind for fact in (job.directory / "job/job.facts").iterdir() if fact.suffix != ".partial" for kind in ("closed", "dismissed") if kind in fact.name}
     assert kinds == {"closed", "dismissed"}
+
+
+def test_a_large_job_starts_by_ushers_and_also_when_they_are_dead(integer_job):
+    job = integer_job.start(machines=4, spares=32, processes=4)
+    places = list((job.directory / "job/addresses").glob("usher.*"))
+    assert 0 < len(places) <= 6
+    assert {place.read_text() for place in places} <= {machine["address"] for machine in job.machines()}
+    job.kill_everything()
+    for name in list(job.nodes):  # Before the client, which would empty the places.
+        job.start_node(name)
+    job.submit()
+    job.wait_for("resumed")
+    wait_until(lambda: len(job.machines()) == 36, "all the machines")
+    job.finish()

@@ -238,7 +238,7 @@ def simulate(program, first, count):
     return subprocess.run([program, str(first), str(count)], capture_output=True, text=True)
 
 
-@pytest.mark.parametrize("first", range(0, 10_000, 2_500))
+@pytest.mark.parametrize("first", [*range(0, 10_000, 2_500), 10_000_000_000])  # The last with ushers.
 def test_no_schedule_breaks_a_promise(first):
     done = simulate(SIMULATOR, first, 2_500)
     assert done.returncode == 0, f"{done.stdout}{done.stderr}Replay one with: {SIMULATOR} SEED"

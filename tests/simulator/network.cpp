@@ -54,6 +54,8 @@ void Process::send(const Peer& to, Message message) {
   network_.send(*this, to, std::move(message));
 }
 
+Peer Process::usher() { return network_.usher_of(host_); }
+
 std::vector<Peer> Process::look_up() {
   std::vector<Peer> peers = network_.directory();
   std::erase(peers, peer_);

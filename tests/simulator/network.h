@@ -34,6 +34,7 @@ class Process : public protocol::Messenger {
 
   void send(const Peer& to, Message message) override;
   std::vector<Peer> look_up() override;
+  Peer usher() override;
   void hang_up(const Peer& peer) override;
 
   virtual void receive(const Peer& from, Message message) = 0;
@@ -87,6 +88,13 @@ class Network {
   bool connects(int host, int other) const { return !cuts_.contains(std::minmax(host, other)); }
 
   bool connects_all(const std::set<int>& hosts) const;
+
+  /// If it is over 1, every so-manieth host's last process is the usher of the next hosts.
+  int hosts_an_usher = 1;
+  Peer usher_of(int host) const {
+    const auto found = directory_.find(host - host % hosts_an_usher);
+    return found == directory_.end() || found->first == host ? Peer() : found->second;
+  }
 
   /// Sees each message as it is sent.
   std::function<void(const Process&, const Peer&, const Message&)> tap;

@@ -92,6 +92,7 @@ class Schedule {
         faults_(cluster_) {
     cluster_.workshop.makes_interim_saves =
         saves == Saves::also_between || (saves == Saves::quick && seed % 4 == 0);
+    if (seed >= kFirstSeedWithUshers) cluster_.network.hosts_an_usher = 2 + int(seed % 3);
     cluster_.workshop.has_slow_leavers = true;
   }
 

@@ -59,6 +59,9 @@ struct Totals {
 /// between iterations too.
 enum class Saves { at_iterations, also_between, quick };
 
+/// From this seed on, new nodes ask an usher first, as those of a large job do.
+inline constexpr std::uint64_t kFirstSeedWithUshers = 10'000'000'000;
+
 /// Returns the promise that was broken, if any. What happens is written to `trace`, unless that is
 /// null.
 std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std::ostream* trace,

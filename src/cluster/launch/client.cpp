@@ -83,6 +83,7 @@ Client::Client(net::Loop& loop, const Request& request, const job::Submitter& su
     directory_.publish("later." + std::to_string(i),
                        node::Mesh::peer({host_, lasting_ports_[i]}, directory_.keys_name()));
   }
+  directory_.expect_nodes(request.machines.count + request.machines.spares);
   directory_.publish(node::JobDirectory::kClientName, mesh_.self());
   watcher_.tick();
 }

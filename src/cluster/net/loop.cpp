@@ -88,6 +88,17 @@ Wait Loop::every(Clock::duration period, Callback callback) {
                          });
 }
 
+Wait Loop::in_step(Clock::duration period, Callback callback) {
+  return start_repeating(asio::steady_timer(state_->context), std::move(callback),
+                         [period](auto& timer, auto handler) {
+                           // A timer may fire just before its moment by this other clock.
+                           const auto soon =
+                               std::chrono::system_clock::now().time_since_epoch() + period / 4;
+                           timer.expires_after(period / 4 + period - soon % period);
+                           timer.async_wait(handler);
+                         });
+}
+
 Wait Loop::on_signal(int number, Callback callback) {
   return start_repeating(std::make_unique<asio::signal_set>(state_->context, number),
                          std::move(callback),

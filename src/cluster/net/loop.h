@@ -33,6 +33,9 @@ class Loop {
   [[nodiscard]] Wait after(Clock::duration delay, Callback callback);
   /// The first call comes after one period. Missed calls are not made up for.
   [[nodiscard]] Wait every(Clock::duration period, Callback callback);
+  /// The same at whole multiples of the period by the time of day, and so on all machines at once.
+  /// Work that takes a core from a worker holds up the whole job, so it had better coincide.
+  [[nodiscard]] Wait in_step(Clock::duration period, Callback callback);
   /// Each time the signal arrives.
   [[nodiscard]] Wait on_signal(int number, Callback callback);
   /// For as long as `fd` has something to read, or is at its end. The caller still owns `fd`,

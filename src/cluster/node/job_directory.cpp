@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <random>
 #include <ranges>
 #include <thread>
@@ -18,6 +19,8 @@ namespace tessel::node {
 namespace {
 
 constexpr char kAddresses[] = "addresses";
+constexpr char kUshers[] = "ushers";  // Among the addresses: how many places there are.
+constexpr std::string_view kUsher = "usher.";
 
 /// For what is only a hint. The directory may be a copy that nobody else reads, or on a disk that
 /// is full or failing.
@@ -29,16 +32,16 @@ void if_possible(auto deed) {
   }
 }
 
-net::Credentials credentials_of(const OwnFolder& folder) {
-  if (const auto keys = folder.find_folder("keys")) return net::credentials_in(*keys);
+OwnFolder keys_of(const OwnFolder& folder) {
+  if (auto keys = folder.find_folder("keys")) return std::move(*keys);
   throw UserError(
       fmt::format("cannot read {}: is that one of your jobs' directories?", folder.path("keys")));
 }
 
-std::map<std::string, std::string> keys_if_borrowed(const OwnFolder& folder) {
+std::map<std::string, std::string> keys_if_borrowed(const OwnFolder& keys) {
   std::map<std::string, std::string> files;
-  if (const auto keys = folder.find_folder("keys"); keys && keys->has("borrowed"))
-    for (const std::string& name : keys->names()) files[name] = keys->read(name).value_or("");
+  if (keys.has("borrowed"))
+    for (const std::string& name : keys.names()) files[name] = keys.read(name).value_or("");
   return files;
 }
 
@@ -63,9 +66,8 @@ std::optional<Text> new_text(const life::Book& book, std::vector<life::Fact> lif
   return text;
 }
 
-int restarts_in(const OwnFolder& folder) {
-  const auto keys = folder.find_folder("keys");
-  return keys ? std::atoi(keys->read("restarts").value_or("").c_str()) : 0;
+int restarts_in(const OwnFolder& keys) {
+  return std::atoi(keys.read("restarts").value_or("").c_str());
 }
 
 std::string name_of(const std::string& text) { return fmt::format("{:016x}", hash_text(text)); }
@@ -73,10 +75,13 @@ std::string name_of(const std::string& text) { return fmt::format("{:016x}", has
 }  // namespace
 
 JobDirectory::JobDirectory(JobFolder folder, int least_restarts)
+    : JobDirectory(folder, keys_of(*folder), least_restarts) {}
+
+JobDirectory::JobDirectory(JobFolder folder, const OwnFolder& keys, int least_restarts)
     : folder_(std::move(folder)),
-      credentials_(credentials_of(*folder_)),
-      borrowed_keys_(keys_if_borrowed(*folder_)),
-      restarts_(std::max(restarts_in(*folder_), least_restarts)),
+      credentials_(net::credentials_in(keys)),
+      borrowed_keys_(keys_if_borrowed(keys)),
+      restarts_(std::max(restarts_in(keys), least_restarts)),
       keys_name_(name_of(credentials_.certificate)),
       job_name_(name_after(restarts_)),
       book_(book_in(folder_, std::stoull(job_name_, nullptr, 16))),
@@ -106,7 +111,10 @@ bool JobDirectory::is_lost() const {
 
 int JobDirectory::restarts_now() const {
   int count = restarts_;
-  if_possible([&] { count = restarts_in(*folder_); });
+  if_possible([&] {
+    const auto keys = folder_->find_folder("keys");
+    count = keys ? restarts_in(*keys) : 0;
+  });
   return count;
 }
 
@@ -141,6 +149,7 @@ std::vector<std::string> JobDirectory::addresses(std::size_t limit) const {
       names.push_back(entry->path().filename());
     std::erase(names, kClientName);
     std::erase(names, kCoordinatorName);
+    std::erase(names, kUshers);
     std::ranges::shuffle(names, std::mt19937(std::random_device()()));
     // A power cut leaves some empty, and those do not count.
     const auto add = [&](const std::string& name) {
@@ -176,6 +185,45 @@ bool JobDirectory::has_more_addresses_than(std::size_t count) const {
        !error && entry != end && seen <= count; entry.increment(error))
     ++seen;
   return seen > count;
+}
+
+void JobDirectory::expect_nodes(int count) const {
+  if_possible([&] {
+    const OwnFolder all = folder_->make_folder(kAddresses);
+    if (count <= kLargeJob && !all.has(kUshers)) return;
+    for (const std::string& name : all.names())
+      if (name.starts_with(kUsher) || name == kUshers) all.remove(name);
+    // The coordinator and each usher then have about equally many callers.
+    if (count > kLargeJob)
+      all.replace(kUshers, std::to_string(int(std::sqrt(count))), Durability::cached);
+  });
+}
+
+std::string JobDirectory::place_of_usher(const std::string& address) const {
+  int places = 0;
+  if_possible([&] {
+    if (const auto file = open_own_file(folder_->path(kAddresses) + "/" + kUshers, O_RDONLY))
+      places = std::atoi(file->read_to_end().c_str());
+  });
+  return places > 0 ? fmt::format("{}{}", kUsher, hash_text(address) % places) : "";
+}
+
+std::string JobDirectory::usher_in(const std::string& place, const std::string& own_address) const {
+  constexpr int kMostLooks = 10;  // Another may have made the file, and not yet written it.
+  const std::string path = folder_->path(kAddresses) + "/" + place;
+  std::string address;
+  for (int looks = 0; address.empty() && looks < kMostLooks; ++looks) {
+    std::this_thread::sleep_for(looks * std::chrono::milliseconds(5));
+    if_possible([&] {
+      if (const auto file = open_own_file(path, O_RDONLY)) {
+        address = file->read_to_end();
+      } else if (const auto all = folder_->find_folder(kAddresses)) {
+        all->open(place, O_WRONLY | O_CREAT | O_EXCL).write(own_address);
+        address = own_address;
+      }
+    });
+  }
+  return address;
 }
 
 bool JobDirectory::has_ended(std::int64_t closings) const {

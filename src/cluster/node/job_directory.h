@@ -38,6 +38,8 @@ struct KeysReplaced : WorldError {
 class JobDirectory {
  public:
   static constexpr char kClientName[] = "client", kCoordinatorName[] = "coordinator";
+  static constexpr int kLargeJob =
+      32;  // A job with more nodes spares its directory and its client.
   /// In the environment of a node that may be slow to start: `closings` when it was sent for.
   static constexpr char kClosingsVariable[] = "TESSEL_CLOSINGS";
 
@@ -76,6 +78,14 @@ class JobDirectory {
   std::vector<std::string> leading_addresses() const;
   bool has_more_addresses_than(std::size_t count) const;
 
+  /// For a client, before it starts any node. A large job gets places for ushers, all empty.
+  void expect_nodes(int count) const;
+  /// The place of the usher for a node with that address. Empty unless the job is large.
+  std::string place_of_usher(const std::string& address) const;
+  /// The address in that place. The first node to ask takes the place, and gets its own. It is
+  /// empty if that cannot be told.
+  std::string usher_in(const std::string& place, const std::string& own_address) const;
+
   /// Whether the job has ended since this was made, or since it had ended so many times.
   /// False if that cannot be told just now.
   bool has_ended() const { return has_ended(closings()); }
@@ -100,6 +110,8 @@ class JobDirectory {
   bool has_pulse() const;
 
  private:
+  JobDirectory(JobFolder folder, const OwnFolder& keys, int least_restarts);
+
   JobFolder folder_;
   net::Credentials credentials_;
   std::map<std::string, std::string> borrowed_keys_;  // By their files' names.

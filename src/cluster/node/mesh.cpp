@@ -8,7 +8,7 @@
 namespace tessel::node {
 namespace {
 
-constexpr std::size_t kAddressesPerLook = 8, kLargeJob = 32, kMostBetweenQuestions = 64;
+constexpr std::size_t kAddressesPerLook = 8, kMostBetweenQuestions = 64;
 
 /// If each node of a large job kept calling others at random, the calls would grow with the square
 /// of their number. So it calls the client and the coordinator, and one stranger whenever the
@@ -44,18 +44,25 @@ bool await_network(std::chrono::seconds patience, const std::function<bool()>& i
 }
 
 Mesh::Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& host,
-           net::PortRange ports, Handlers handlers, const std::string& nonce)
+           net::PortRange ports, Handlers handlers, const std::string& nonce, Role role)
     : loop_(loop),
       directory_(directory),
       handlers_(std::move(handlers)),
       security_(directory.security()),
-      was_large_(directory.has_more_addresses_than(kLargeJob)),
-      addresses_(peers_to_call(directory, 0, was_large_)),
       looker_(loop) {
   if (!host.empty()) {
     listener_.emplace(loop, security_, host, ports, [this](auto made) { accept(std::move(made)); });
   }
   self_ = listener_ ? peer(listener_->address(), nonce) : "/" + nonce;
+  if (role == Role::node) place_of_usher_ = directory.place_of_usher(self_);
+  if (!place_of_usher_.empty()) usher_ = directory.usher_in(place_of_usher_, self_);
+  was_large_ =
+      !place_of_usher_.empty() || directory.has_more_addresses_than(JobDirectory::kLargeJob);
+  if (usher().empty()) addresses_ = peers_to_call(directory, 0, was_large_);
+}
+
+void Mesh::withdraw_as_usher() const {
+  if (usher_ == self_) directory_.withdraw(place_of_usher_, self_);
 }
 
 void Mesh::send(const protocol::Peer& to, protocol::Message message) {
@@ -115,7 +122,8 @@ void Mesh::part_from(protocol::Peer peer) {
 std::vector<protocol::Peer> Mesh::look_up() {
   if (!std::exchange(looking_, true)) {
     looker_.run([this, looks = ++looks_]() -> net::Callback {
-      const bool is_large = directory_.has_more_addresses_than(kLargeJob);
+      const bool is_large =
+          !place_of_usher_.empty() || directory_.has_more_addresses_than(JobDirectory::kLargeJob);
       return [this, found = peers_to_call(directory_, looks, is_large)] {
         addresses_ = found;
         looking_ = false;

@@ -32,9 +32,12 @@ class Mesh final : public protocol::Messenger {
     std::function<void(int restarts)> on_restart = [](int) {};
   };
 
+  enum class Role { node, other };
+
   /// With an empty `host` it does not listen, so it hears only from those whom it has called.
   Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& host,
-       net::PortRange ports, Handlers handlers, const std::string& nonce = unique_suffix());
+       net::PortRange ports, Handlers handlers, const std::string& nonce = unique_suffix(),
+       Role role = Role::other);
 
   static protocol::Peer peer(const net::Address& address, const std::string& nonce) {
     return address.text() + "/" + nonce;
@@ -44,11 +47,13 @@ class Mesh final : public protocol::Messenger {
   void send(const protocol::Peer& to, protocol::Message message) override;
   /// Answers from the last look, so that a slow shared file system never holds up the loop.
   std::vector<protocol::Peer> look_up() override;
+  protocol::Peer usher() override { return usher_ == self_ ? "" : usher_; }
+  void withdraw_as_usher() const;
 
   /// Each end sends an empty frame as its last, and keeps what follows for the next connection.
   void hang_up(const protocol::Peer& peer) override;
 
-  /// Whether the directory had many addresses when this was made.
+  /// As far as the directory showed when this was made.
   bool is_of_a_large_job() const { return was_large_; }
   /// Whether all that was sent has left this process.
   bool flushed() const;
@@ -88,7 +93,9 @@ class Mesh final : public protocol::Messenger {
   std::map<protocol::Peer, Line> lines_;
   std::map<protocol::Peer, net::Clock::duration> patience_;  // With those who were called in vain.
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
-  const bool was_large_;
+  bool was_large_ = false;
+  std::string place_of_usher_;
+  protocol::Peer usher_;
   std::vector<protocol::Peer> addresses_;
   bool looking_ = false;
   std::uint64_t looks_ = 0;

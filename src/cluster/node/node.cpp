@@ -83,11 +83,13 @@ std::vector<OwnFolder> occupy_stores(const NodeOptions& options, const JobDirect
 }
 
 std::string own_host(const NodeOptions& options, const JobDirectory& directory) {
+  if (!options.interface.empty() || !is_loopback(net::own_host("")))
+    return net::own_host(options.interface);
   // The client's is the latest, and the nodes' may be left from an earlier run.
   std::vector<protocol::Peer> peers = directory.addresses(1);
   if (peers.size() > 1) peers.pop_back();
   if (peers.empty()) peers = directory.addresses(SIZE_MAX);  // A power cut has emptied them.
-  if (options.interface.empty() && !std::ranges::all_of(peers, is_loopback))
+  if (!std::ranges::all_of(peers, is_loopback))
     await_network(options.patience, [] { return false; });
   return net::own_host(options.interface);
 }
@@ -137,7 +139,8 @@ class Node {
                      machine_.lost(peer);
                      leave_if_ended();
                    },
-               .on_restart = [this](int restarts) { follow_restart(restarts); }}),
+               .on_restart = [this](int restarts) { follow_restart(restarts); }},
+              unique_suffix(), Mesh::Role::node),
         disk_(loop_, store_, copies_),
         dock_(loop_, host_, options.ports, store_.directory(),
               std::bind_front(&Crew::take_delivery, &crew_)),
@@ -165,7 +168,7 @@ class Node {
     waits_.push_back(loop_.on_signal(SIGTERM, [this] { machine_.give_notice(); }));
     waits_.push_back(loop_.on_signal(SIGINT, [this] { leave(ExitStatus::try_later); }));
     waits_.push_back(loop_.on_signal(SIGUSR1, [this] { machine_.stop_job(); }));
-    waits_.push_back(loop_.every(protocol::kTickLength, [this] { tick(); }));
+    waits_.push_back(loop_.in_step(protocol::kTickLength, [this] { tick(); }));
     // A server makes one file at a time in a folder. Others need this one only if the coordinator
     // and the client are lost.
     has_published_ = !mesh_.is_of_a_large_job();
@@ -178,6 +181,7 @@ class Node {
     crew_.dismiss();
     if (beats_) directory_.stop_beating();
     if (has_published_) directory_.withdraw(address_name(), mesh_.self());
+    mesh_.withdraw_as_usher();
     if (has_advertised_) directory_.withdraw(JobDirectory::kCoordinatorName, mesh_.self());
     const auto& outcome = machine_.ended();
     const auto& job = machine_.member().job();
@@ -314,7 +318,7 @@ class Node {
     if (const auto trouble = build_->new_trouble()) machine_.add_caveat(*trouble);
     note_unheard();
     advertise();
-    if (++ticks_ % protocol::ticks::second != 0 || std::exchange(reading_mark_, true)) return;
+    if (!begins_a_second() || std::exchange(reading_mark_, true)) return;
     const bool leads = machine_.leads(), led = std::exchange(beats_, leads);
     mark_reader_.run([this, leads, led]() -> net::Callback {
       if (leads && !directory_.is_lost()) directory_.beat();
@@ -337,11 +341,21 @@ class Node {
     mark_reader_.run([then] { return then; });
   }
 
+  /// After the first, its seconds begin with the clock's. See `Loop::in_step`.
+  bool begins_a_second() {
+    const bool is_whole =
+        std::chrono::system_clock::now().time_since_epoch() % 1s < protocol::kTickLength / 2;
+    if (++ticks_of_second_ < protocol::ticks::second && !(is_whole && seconds_ > 0)) return false;
+    ticks_of_second_ = 0;
+    ++seconds_;
+    return true;
+  }
+
   /// A look at the job's directory is some 15 requests to a server that all the machines share. So
   /// in a large job they take turns, as long as they hear their coordinator, which always looks.
   bool is_its_turn_to_look() const {
     constexpr int kLooksASecond = 32;
-    const std::uint64_t second = ticks_ / protocol::ticks::second + hash_text(mesh_.self());
+    const std::uint64_t second = seconds_ + hash_text(mesh_.self());
     return second % (1 + machine_.company() / kLooksASecond) == 0;
   }
 
@@ -466,7 +480,7 @@ class Node {
   std::optional<protocol::Unheard> noted_;
   bool noting_ = false, has_published_ = false, has_advertised_ = false;
   bool reading_mark_ = false, beats_ = false, has_left_word_ = false;
-  std::int64_t ticks_ = 0;
+  std::int64_t ticks_of_second_ = 0, seconds_ = 0;
   net::Clock::time_point last_awake_ = net::Clock::now();
   int unwritten_restarts_ = 0, standing_ = 0;
   std::optional<ExitStatus> status_;

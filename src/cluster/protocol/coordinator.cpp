@@ -84,6 +84,7 @@ std::optional<Unheard> Coordinator::unheard() const {
 void Coordinator::receive(const Peer& from, Message message) {
   match(
       message, [&](FindCoordinator&) { messenger_.send(from, invitation()); },
+      [&](Guests& guests) { invite(guests, from); },
       [&](StatusRequest&) { messenger_.send(from, status()); },
       [&](Join& join) { enrol(from, std::move(join)); }, [&](Attach& what) { attach(from, what); },
       [&](Logged& logged) {
@@ -347,6 +348,16 @@ void Coordinator::heartbeat(Ticks least_gap) {
     messenger_.send(peer, heirs.contains(peer) ? for_heirs : heartbeat);
   }
   clients_.broadcast(heartbeat);
+}
+
+void Coordinator::invite(const Guests& guests, const Peer& usher) {
+  // During an epoch its tree has the routes, and a newcomer is reached directly.
+  const bool is_by_usher = preparing() && usher != self_ && followers_.contains(usher);
+  for (const Peer& guest : guests.nodes) {
+    if (guest == self_ || followers_.contains(guest)) continue;
+    if (is_by_usher) messenger_.route(guest, usher);
+    messenger_.send(guest, invitation());
+  }
 }
 
 void Coordinator::invite_contacts() {

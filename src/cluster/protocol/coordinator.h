@@ -221,6 +221,7 @@ class Coordinator {
   /// To each follower that has had none for `least_gap`, and to the clients.
   void heartbeat(Ticks least_gap = 0);
   Heartbeat make_heartbeat() const;
+  void invite(const Guests& guests, const Peer& usher);
   void invite_contacts();
 
   // silence.cpp

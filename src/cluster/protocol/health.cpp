@@ -45,8 +45,8 @@ Baseline::Baseline(std::span<const Health> machines, double iterations_per_s, do
         &Health::written_bytes, &Health::round_trip_s, &Health::wake_s, &Health::lost_per_s,
         &Health::lost_share, &Health::still, &Health::late, &Health::working})
     median_.*gauge = median_of(machines, gauge);
-  for (const Health& machine : machines) {
-    processors_.insert(machine.processors);
+  for (std::set<std::uint64_t> seen; const Health& machine : machines) {
+    if (!seen.insert(machine.processors).second) shared_processors_.insert(machine.processors);
     longest_round_trip_s_ = std::max(longest_round_trip_s_, machine.round_trip_s);
   }
 }

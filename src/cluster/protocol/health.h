@@ -70,7 +70,9 @@ class Baseline {
   /// How long the others wait for its workers, whatever the reason.
   Slowness lag_of(const Health& machine) const;
   /// Nodes on the same processors hinder one another, and would wherever their ranks went.
-  bool is_crowded(const Health& machine) const { return processors_.count(machine.processors) > 1; }
+  bool is_crowded(const Health& machine) const {
+    return shared_processors_.contains(machine.processors);
+  }
 
  private:
   std::optional<Slowness> judge_processor(const Health& machine) const;
@@ -81,7 +83,7 @@ class Baseline {
   std::optional<Slowness> judge_loss(const Health& machine) const;
 
   Health median_;
-  std::multiset<std::uint64_t> processors_;
+  std::set<std::uint64_t> shared_processors_;
   double iterations_per_s_, slowdown_;
   float longest_round_trip_s_ = 0;
 };

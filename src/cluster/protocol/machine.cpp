@@ -39,6 +39,8 @@ void Machine::take(const Peer& from, Message message) {
     if (ping->answer) return member_.answered_ping(from);
     return world_.messenger.send(from, Ping{true, ping->sent_ns});
   }
+  if (auto* guests = std::get_if<Guests>(&message); guests && guests->nodes.empty())
+    return ushering_.take_guest(from);
   if (auto* probe = std::get_if<Probe>(&message)) return lookout_.begin(from, *probe);
   if (auto* news = std::get_if<Unanswered>(&message); news && !coordinator_) {
     if (news->silent != followed_.coordinator || !is_coordinator_overdue()) return;
@@ -111,6 +113,7 @@ void Machine::follow(const Claim& claim) {
   silence_ = 0;
   alone_for_ = 0;
   seekers_.clear();
+  ushering_.note_invitation();
   joining_ = true;
   profile_.store = member_.hard_state().store;
   world_.messenger.send(claim.coordinator, Join{profile_, member_.hard_state().promised});
@@ -126,7 +129,7 @@ void Machine::obey(Message message) {
       [&](const End& end) {
         member_.leave();
         ended_ = end.outcome;
-        lingering_ = relays_.relays_for(followed_.coordinator) ? ticks::second : 0;
+        lingering_ = relays_.has_just_relayed() ? ticks::second : 0;
       },
       [](const auto&) {});
 }
@@ -163,11 +166,12 @@ const std::optional<Outcome>& Machine::ended() const {
 void Machine::lost(const Peer& peer) {
   if (lingering_ > 0 && peer != followed_.coordinator) {
     relays_.lost(peer);
-    if (!relays_.relays_for(followed_.coordinator)) lingering_ = 0;
+    if (!relays_.has_just_relayed()) lingering_ = 0;
   }
   if (ended_) return;
   const Relays::Batch batch(relays_);
   relays_.lost(peer);
+  ushering_.lost(peer);
   if (peer == followed_.coordinator) return lose_coordinator("was lost");
   member_.lost(peer);
   if (!coordinator_) return;
@@ -250,7 +254,8 @@ void Machine::tick() {
   if (ended_) return;
   const Relays::Batch batch(relays_);
   patience_.tick();
-  relays_.tick();
+  relays_.tick(patience_.is_crowded() ? ticks::silence : ticks::relay);
+  if (!followed_.coordinator.empty()) ushering_.name_guests_to(followed_.coordinator);
   member_.tick();
   if (lookout_.tick(member_.iteration())) anticipate_probes();
   if (profile_.is_leaving && has_served_its_notice()) {
@@ -268,7 +273,7 @@ void Machine::tick() {
   } else if (alone_for_ > patience_s_ * ticks::second) {
     ended_ = Outcome{ExitStatus::try_later,
                      fmt::format("nothing was heard of the job for {} s", patience_s_)};
-  } else {
+  } else if (earlier_stop_ || !ushering_.waits_as_a_guest()) {  // A client must hear of a stop.
     hinted_.clear();
     // After a loss, the successor will call.
     bool awaits_invitation =

@@ -6,6 +6,7 @@
 #include "cluster/protocol/coordinator.h"
 #include "cluster/protocol/lookout.h"
 #include "cluster/protocol/member.h"
+#include "cluster/protocol/ushering.h"
 
 namespace tessel::protocol {
 
@@ -84,6 +85,7 @@ class Machine {
   std::int64_t patience_s_;
   Member member_;
   Lookout lookout_{world_.messenger};
+  Ushering ushering_{world_.messenger};
   std::unique_ptr<Coordinator> coordinator_;
   std::optional<Outcome> ended_;
   std::optional<UnheardStop> earlier_stop_;

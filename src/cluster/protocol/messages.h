@@ -44,6 +44,12 @@ struct FindCoordinator {
   std::optional<UnheardStop> stop;  // That its machine's earlier node has left, however long ago.
   TESSEL_FIELDS(wants_job, stop)
 };
+/// A new node asks its usher to name it to the coordinator, and gets no answer from it. An usher
+/// sends the same to the coordinator, which invites them all through that usher. See ushering.h.
+struct Guests {
+  std::vector<Peer> nodes;  // Empty for the sender itself.
+  TESSEL_FIELDS(nodes)
+};
 /// The sender does not coordinate, or no longer does. It names the one that it knows of, if any.
 struct Redirect {
   Peer coordinator;
@@ -458,7 +464,7 @@ using Message =
                  Ping, Prepare, Promise, Order, Locate, Report, Fault, PrintedLines, Finished, Halt,
                  Halted, End, Attach, Attached, Logged, RequestVote, Memory, Event, EndHeard, Stop,
                  StatusRequest, Status, Underway, Leaving, RoundTrip, StoreRequest, StoreListing,
-                 ArchiveRequest, ArchiveReply, Probe, Unanswered, Bundle>;
+                 ArchiveRequest, ArchiveReply, Probe, Unanswered, Bundle, Guests>;
 
 template <class... Kinds>
 bool is(const Message& message) {

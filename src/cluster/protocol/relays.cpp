@@ -12,7 +12,8 @@ using Topic = Envelope::Topic;
 /// What a coordinator and its followers say to one another, unless it may be long.
 bool may_be_relayed(const Message& message) {
   return is<Invitation, Join, Redirect, Heartbeat, HeartbeatReply, Prepare, Promise, Fault, Probe,
-            Unanswered, Leaving, Stop, Halt, Halted, ArchiveRequest, ArchiveReply, End>(message);
+            Unanswered, Leaving, Stop, Halt, Halted, ArchiveRequest, ArchiveReply, End, Event>(
+      message);
 }
 
 Topic topic_of(const Message& message) {
@@ -55,6 +56,14 @@ void Relays::route(const Roster& roster, const Peer& lost) {
     line.via = std::move(relay);
     line.is_chosen = true;
     line.detour = 0;
+  }
+}
+
+void Relays::route(const Peer& peer, const Peer& relay) {
+  for (const Peer& each : {relay, peer}) {
+    Line& line = line_to(each);
+    if (std::exchange(line.is_chosen, true)) continue;
+    line.via = relay;
   }
 }
 
@@ -138,6 +147,7 @@ void Relays::await_call(const Peer& peer, Line& line) {
 void Relays::receive(const Peer& from, Message message) {
   const Batch batch(*this);
   if (auto* bundle = std::get_if<Bundle>(&message)) return unpack(from, std::move(*bundle));
+  last_served_.clear();
   if (const auto found = lines_.find(from); found != lines_.end()) {
     Line& line = found->second;
     line.is_connected = true;
@@ -155,8 +165,10 @@ void Relays::unpack(const Peer& hop, Bundle bundle) {
       asked[envelope.topic].insert(envelope.to);
   }
   for (auto& [topic, peers] : asked) awaited_[{hop, topic}] = std::move(peers);
+  last_served_.clear();
   for (const Envelope& envelope : bundle.envelopes) {
     if (envelope.to == self_) continue;
+    last_served_.insert(envelope.to);
     correspondents_[envelope.from].insert(envelope.to);
     correspondents_[envelope.to].insert(envelope.from);
     enqueue(envelope.to, envelope);
@@ -208,6 +220,7 @@ void Relays::lost(const Peer& peer) {
   const Batch batch(*this);
   outboxes_.erase(peer);
   told_plainly_.erase(peer);
+  last_served_.erase(peer);
   for (auto& [other, line] : lines_) {
     if (other == peer) {
       // An empty envelope tells the peer to drop any earlier one that a relay may yet bring.
@@ -230,7 +243,7 @@ void Relays::lost(const Peer& peer) {
     if (peers.erase(peer) > 0 && peers.empty()) due_.insert(question.first);
 }
 
-void Relays::tick() {
+void Relays::tick(int patience) {
   const Batch batch(*this);
   // If it is this node that is late, thousands of calls at once would make it later still.
   int calls_left = 100;
@@ -239,8 +252,8 @@ void Relays::tick() {
     if (line.is_cut) continue;
     if (line.owes_acknowledgement) dispatch(peer, line, {.number = line.sent});
     // A follower's messages are acknowledged only by the next heartbeat.
-    const int patience = line.is_chosen ? ticks::relay : ticks::silence;
-    if (!line.unacknowledged.empty() && ++line.waited >= patience && calls_left-- > 0)
+    const int limit = line.is_chosen ? patience : ticks::silence;
+    if (!line.unacknowledged.empty() && ++line.waited >= limit && calls_left-- > 0)
       avoid_relay(peer, line);
   }
   for (const auto& [hop, outbox] : outboxes_) due_.insert(hop);

@@ -17,6 +17,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/protocol/timing.h"
 #include "cluster/protocol/world.h"
 
 namespace tessel::protocol {
@@ -45,18 +46,21 @@ class Relays final : public Messenger {
   /// is `lost`. With an empty roster it reaches all directly.
   void route(const Roster& roster, const Peer& lost = {});
 
+  /// Until then it reaches that peer by that relay, unless it has a way already.
+  void route(const Peer& peer, const Peer& relay);
+
   void send(const Peer& to, Message message) override;
   std::vector<Peer> look_up() override { return wire_.look_up(); }
+  Peer usher() override { return wire_.usher(); }
 
-  /// Whether it passes on that peer's messages to others that are not yet lost.
-  bool relays_for(const Peer& peer) const {
-    return correspondents_.contains(peer) && !correspondents_.at(peer).empty();
-  }
+  /// Whether the last message was a bundle with some for others, of whom some are not yet lost.
+  bool has_just_relayed() const { return !last_served_.empty(); }
 
   // From the wire.
   void receive(const Peer& from, Message message);
   void lost(const Peer& peer);
-  void tick();
+  /// A relay of its own choice is avoided once a message has waited `patience` ticks.
+  void tick(int patience = ticks::relay);
 
  private:
   /// The traffic with one peer, once any of it has gone in envelopes.
@@ -106,6 +110,7 @@ class Relays final : public Messenger {
 
   // As a relay.
   std::map<Peer, std::set<Peer>> correspondents_;
+  std::set<Peer> last_served_;
   /// For an asker's last question of each kind: who has yet to answer.
   std::map<std::pair<Peer, Envelope::Topic>, std::set<Peer>> awaited_;
 };

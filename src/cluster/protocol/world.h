@@ -16,6 +16,8 @@ class Messenger {
   virtual void send(const Peer& to, Message message) = 0;
   /// A few addresses from the job's directory, the client's among them.
   virtual std::vector<Peer> look_up() = 0;
+  /// The node that this one should ask first, if the job is large. That one has no usher itself.
+  virtual Peer usher() { return {}; }
   /// Closes the connection, if there is one. No message is lost, and the next makes another.
   virtual void hang_up(const Peer& /*peer*/) {}
 };

@@ -118,6 +118,32 @@ TEST(Scale, HundredsThatAwaitTheRestCostTheCoordinatorLittleAndStay) {
   EXPECT_EQ(cluster.events[Kind::failed], 0);
 }
 
+TEST(Scale, WithUshersTheCoordinatorAndTheClientTalkToFewAtTheStart) {
+  Rehearsal job(400, 2);
+  job.cluster.network.hosts_an_usher = 20;
+  std::map<Peer, std::set<Peer>> callers;
+  job.cluster.network.tap = [&, referee = job.cluster.network.tap](
+                                const Process& from, const Peer& to, const Message& message) {
+    referee(from, to, message);
+    callers[to].insert(from.peer());
+  };
+  ASSERT_TRUE(job.await(Kind::saved));
+  EXPECT_LT(callers[job.cluster.hosts[job.coordinator()].node->peer()].size(), 120);
+  EXPECT_LT(callers[job.cluster.client->peer()].size(), 40);
+  EXPECT_EQ(job.cluster.events[Kind::failed], 0);
+}
+
+TEST(Scale, TheGuestsOfAnUsherThatDiesOrSleepsFindTheCoordinator) {
+  for (const Time moment : {0ms, 60ms, 120ms, 160ms, 210ms}) {
+    Rehearsal job(118, 2);
+    job.cluster.network.hosts_an_usher = 20;
+    job.run_for(moment);
+    job.kill(20);
+    job.cluster.hosts[40].node->freeze();
+    EXPECT_TRUE(job.await(Kind::saved, 120s)) << moment.count();
+  }
+}
+
 /// Runs the job until some have joined its first coordinator.
 Node& first_coordinator(Rehearsal& job) {
   while (job.coordinator() == std::ssize(job.cluster.hosts)) job.clock.step();

@@ -41,7 +41,7 @@ Supervisor::Supervisor(net::Loop& loop, Zygote& zygote, const Zygote::Batch& bat
       seconds_stopped_(batch.count),
       channels_(batch.count),
       living_(batch.count),
-      watch_(loop.every(std::chrono::seconds(1), [this] { watch_for_frozen(); })) {
+      watch_(loop.in_step(std::chrono::seconds(1), [this] { watch_for_frozen(); })) {
   try {
     int index = 0;
     for (SpawnedWorker& worker : zygote.start(loop, batch, [this](auto& end) { ended(end); }))

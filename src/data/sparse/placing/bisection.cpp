@@ -210,10 +210,13 @@ std::vector<FittedCut> cut_branches(Team& team, const Bisection& bisection,
     std::ranges::copy(parcel.as<Point>(), std::back_inserter(points));
 
   std::vector<FittedCut> cuts;
+  auto rest = std::span(points);
   for (Node branch : branches) {
     if (fitter_of(branch) != team.rank()) continue;
-    branch.points =
-        std::ranges::partition(points, [&](const Point& at) { return !branch.box.contains(at); });
+    const auto others =
+        std::ranges::partition(rest, [&](const Point& at) { return branch.box.contains(at); });
+    branch.points = {rest.begin(), others.begin()};
+    rest = others;
     drop_ballast(bisection, branch);
     Fitter(bisection, branch).cut(branch, cuts);
   }
