@@ -80,7 +80,8 @@ def count_files(tessel: Tessel) -> dict[str, float]:
     shutil.rmtree(tessel.directory / "4-on-2")
     saving.subtract(file_calls(tessel, inputs, 2, 4, 49))
     counts = {
-        "requests_of_a_starting_node": more_machines["requests_of_a_starting_node"],
+        # Only the nodes of a job of over 32 have ushers, and put off their own addresses.
+        "requests_of_a_starting_node": file_calls(tessel, inputs, 40, 40, 2)["requests_of_a_starting_node"],
         "probes_a_writer": (more_workers["probes"] - base["probes"]) / 8,
         "input_readings": base["read_of_inputs"] / size_of(inputs),
         "output_readings": base["read_of_outputs"] / base["output_bytes"],
