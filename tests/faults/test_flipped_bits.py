@@ -20,7 +20,7 @@ FLIPPER = r"""
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
-static long since_flip = -1;
+static long since_flip = -1, shared_bytes = 0;
 long flip(long step, long when) {
   static int has_begun;
   static __thread unsigned long words[4096];
@@ -32,13 +32,20 @@ long flip(long step, long when) {
   FILE* maps = fopen("/proc/self/maps", "r");
   char line[512], mode[8];
   for (unsigned long at, end; fgets(line, sizeof line, maps);) {
-    if (sscanf(line, "%lx-%lx %7s", &at, &end, mode) != 3 || strcmp(mode, "rw-p") || end - at > 1ul << 29) continue;
+    if (sscanf(line, "%lx-%lx %7s", &at, &end, mode) != 3) continue;
+    if (strstr(line, "memfd:tessel ")) end = at + shared_bytes;
+    else if (strcmp(mode, "rw-p") || end - at > 1ul << 29) continue;
     for (long got; at < end && (got = pread(memory, words, end - at < sizeof words ? end - at : sizeof words, at)) > 0; at += got)
       for (long i = 0; i + 1 < got / 8; ++i)
         if (words[i] == BITSul && words[i + 1] == BITSul) pwrite(memory, &(unsigned long){BITSul ^ 1ul << 52}, 8, at + 8 * i);
   }
   if (access("HERE/once", F_OK) == 0) unlink("HERE/faulty");
   return fclose(maps) + close(memory);
+}
+// The same, also in the memory that the workers share.
+long flip_shared(long step, long when) {
+  shared_bytes = 8 << 20;
+  return flip(step, when);
 }
 // Likewise it spoils each list of 16-bit indices that rises by 3, 7, 13 and 29.
 long flip_index(long step, long when) {
@@ -74,6 +81,7 @@ long crash_after_flip(long step, long calls) {
 """.replace("BITS", hex(np.float64(MARK).view(np.uint64)))
 OPENING = """
 extern fn flip(step: int, when: int) -> int from "FLIPPER"
+extern fn flip_shared(step: int, when: int) -> int from "FLIPPER"
 extern fn flip_index(step: int, when: int) -> int from "FLIPPER"
 extern fn linger(step: int, when: int) -> int from "FLIPPER"
 extern fn crash(step: int, when: int) -> int from "FLIPPER"
@@ -340,7 +348,21 @@ BAND = "var a: [Line, Line] f64 sparse\n[i in Line] a[i, i] = {}\n"
 DERIVED = {
     "ghosts": (ACROSS_THE_CUT, "[i in Line] m += c[i - 1]", "`c`"),
     "a copy of an operand": (ACROSS_THE_CUT, "[i in 0..900] m[i] += c[900 - i]", "a copy of `c`"),
-    "looked-up rows": (APART.replace("Line", "0..400000") + EVEN_PLACES, "[i in 0..800] m[i] += c[at[i]] * sin(m[i])", "a copy of some rows of an array"),
+    "looked-up elements": (
+        APART.replace("Line", "0..400000") + EVEN_PLACES,
+        "[i in 0..800] m[i] += c[at[i]] * sin(m[i])",
+        "a copy of the elements that a statement looks up",
+    ),
+    "looked-up rows": (
+        f"var c: [0..4000, 0..100] f64\n[(i, j) in [0..4000, 0..100]] c = if i % 2 == 0 and j % 99 == 0 then {MARK} else 0.25\n" + EVEN_PLACES,
+        "[i in 0..800] m[i] += sum[j in 0..100](c[at[i] - 297000, j] * sin(m[i] + j))",
+        "a copy of some rows of an array",
+    ),
+    "a shared copy": (
+        f"var c: [0..20000] f64\n[i in 0..20000] c = if i == 9999 or i == 10000 then {MARK} else 0.25\n",
+        "[i in Line] m += sum[j in 0..100](c[(i * j + k) % 20000] * sin(m[i]))",
+        "a copy of `c`",
+    ),
     "pruned rows": (
         APART + BAND.format("c[i]"),
         "[i in Line where i % 2 == 0] m += sum[j in Line](a[i, j] * sin(m[j]))",
@@ -366,11 +388,11 @@ DERIVED = {
 
 @pytest.mark.parametrize("data", DERIVED)
 def test_what_workers_derive_and_keep_is_checked(tessel, data):
-    if data == "pruned rows":
+    if data in ("pruned rows", "looked-up elements"):
         tessel.environment["TESSEL_LOW_THRESHOLDS"] = "1"
     declarations, statement, name = DERIVED[data]
     options = ["--tiles", 16] if "0..400000" in declarations else []  # Too many for each to copy the table.
-    flip = "flip_index" if "indices" in data else "flip"
+    flip = "flip_index" if "indices" in data else "flip_shared" if "shared" in data else "flip"
     trial = Trial(tessel, f"{declarations}iterate k in 0..400 {{\n assert {flip}(k, when) == 0\n {statement}\n}}\n", *options)
     assert re.search(f"{name}.* was damaged", trial.run(status=75).stderr)
     assert not trial.outputs()

@@ -12,6 +12,7 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/processor.h"
+#include "comm/transport/huge_pages.h"
 #include "comm/transport/shared_header.h"
 
 namespace tessel::transport {
@@ -35,11 +36,10 @@ std::size_t address_space() {
 }
 
 std::byte* map(int descriptor, std::size_t size) {
-  void* data =
-      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, descriptor, 0);
-  if (data == MAP_FAILED) throw_errno("cannot map the workers' shared memory");
+  std::byte* const data = map_for_huge_pages(descriptor, size);
+  if (data == nullptr) throw_errno("cannot map the workers' shared memory");
   madvise(data, size, MADV_DONTDUMP);
-  return static_cast<std::byte*>(data);
+  return data;
 }
 
 }  // namespace

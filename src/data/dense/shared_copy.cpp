@@ -2,7 +2,10 @@
 
 #include <cstring>
 
+#include "base/large_memory.h"
+#include "base/rounding.h"
 #include "comm/collectives/setup.h"
+#include "comm/transport/huge_pages.h"
 
 namespace tessel::dense {
 namespace {
@@ -17,6 +20,19 @@ Box part_of(Box box, int part, int parts) {
   return box;
 }
 
+/// So many bytes from the first huge page on. Each worker asks for a part. Collective.
+std::span<std::byte> in_huge_pages(collectives::Team& team, std::byte* room, std::size_t bytes) {
+  constexpr std::size_t kPage = kHugePageBytes;
+  const auto address = reinterpret_cast<std::uintptr_t>(room);
+  std::byte* const first = room + (round_up(address, kPage) - address);
+  const std::size_t pages = round_up(bytes, kPage) / kPage;
+  const std::size_t seat = team.endpoint().seat(), seats = team.endpoint().seats();
+  transport::ask_for_huge_pages(
+      {first + pages * seat / seats * kPage, first + pages * (seat + 1) / seats * kPage});
+  collectives::barrier(team);
+  return {first, bytes};
+}
+
 }  // namespace
 
 SharedCopy::SharedCopy(collectives::Team& team, const Array& array, const Box& box,
@@ -24,11 +40,13 @@ SharedCopy::SharedCopy(collectives::Team& team, const Array& array, const Box& b
     : team_(team), box_(box), name_("a copy of " + name) {
   transport::Endpoint& endpoint = team.endpoint();
   const std::size_t bytes = (margin + box.size()) * array.element_bytes();
+  const bool is_huge = 2 * bytes >= kHugePageBytes;
+  const std::size_t room = is_huge ? round_up(bytes, kHugePageBytes) + kHugePageBytes : bytes;
   if (team.size() > endpoint.placement().machines() &&
-      collectives::max_of_all(team, endpoint.can_share(bytes) ? 0 : 1) == 0) {
+      collectives::max_of_all(team, endpoint.can_share(room) ? 0 : 1) == 0) {
     sharers_ = endpoint.seats();
-    shared_ = endpoint.allocate_for_machine(bytes);
-    all_ = shared_.bytes();
+    shared_ = endpoint.allocate_for_machine(room);
+    all_ = is_huge ? in_huge_pages(team, shared_.data(), bytes) : shared_.bytes();
   } else {
     private_.reserve(bytes);
     all_ = std::as_writable_bytes(std::span(private_.data(), bytes));
