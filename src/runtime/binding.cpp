@@ -331,15 +331,35 @@ void Binding::close(std::uint32_t stage, std::span<Instance* const> arrays) {
   }
   worker_.team.endpoint().send_together([&] {
     for (std::uint32_t i : awaited_)
-      if (sweep_.operands[*producer_of(i)].stage == stage) worker_.instances.start_halo(*arrays[i]);
+      if (sweep_.operands[*producer_of(i)].stage == stage)
+        worker_.instances.start_halo(*arrays[i], urgent_sides(arrays[i], arrays));
   });
   if (stage + 1 == sweep_.stages.size())
     for (std::uint32_t i : fetched_) operands_[i].drop_copies();
 }
 
+/// The sides on which seams read its ghosts. A sum over the links between cells reads only half.
+dense::Sides Binding::urgent_sides(const Instance* array, std::span<Instance* const> arrays) const {
+  if (std::ranges::count(written_, array, [&](std::uint32_t i) { return arrays[i]; }) > 1)
+    return dense::kAllSides;
+  dense::Sides read = 0, all = 0;
+  const dense::Format& format = array->dense->format();
+  for (int d = 0; d < region_.rank; ++d) {
+    if (format.below[d] > 0) all |= dense::side_below(d);
+    if (format.above[d] > 0) all |= dense::side_above(d);
+    for (const std::uint32_t i : awaited_) {
+      if (arrays[i] == array && skew_of(i).seam_below[d] > 0) read |= dense::side_below(d);
+      if (arrays[i] == array && skew_of(i).seam_above[d] > 0) read |= dense::side_above(d);
+    }
+  }
+  return read == 0 || (all & ~read) == 0 ? dense::kAllSides : read;
+}
+
 void Binding::await_halos(std::uint32_t stage, std::span<Instance* const> arrays) {
-  for (std::uint32_t i : awaited_)
-    if (sweep_.operands[i].stage == stage) Instances::finish_halo(*arrays[i]);
+  const auto is_awaited = [&](std::uint32_t i) { return sweep_.operands[i].stage == stage; };
+  if (std::ranges::any_of(awaited_, is_awaited)) worker_.team.send_long_fields_ahead();
+  for (const std::uint32_t i : awaited_)
+    if (is_awaited(i) && arrays[i]->halo) arrays[i]->halo->await_urgent(*arrays[i]->dense);
 }
 
 }  // namespace tessel::runtime

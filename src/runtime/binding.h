@@ -99,6 +99,7 @@ class Binding {
   std::vector<Picker> pickers_of(std::uint32_t table, std::span<Instance* const> arrays) const;
   void pick_rows(std::span<Instance* const> arrays);
   dense::Box between_neighbours(TileId tile) const;
+  dense::Sides urgent_sides(const Instance* array, std::span<Instance* const> arrays) const;
   const plan::Skew& skew_of(std::uint32_t operand) const {
     return sweep_.stages[sweep_.operands[operand].stage].skew;
   }

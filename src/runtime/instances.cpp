@@ -335,10 +335,12 @@ void Instances::forget() {
   }
 }
 
-void Instances::start_halo(Instance& instance) {
+/// An array that is declared in a loop finishes its halo, so that the next can take that over.
+void Instances::start_halo(Instance& instance, dense::Sides urgent) {
   const dense::Array& array = dense(instance);
   if (array.ghosts_are_fresh() || !instance.format.has_ghosts()) return;
-  halo_of(instance).start(array);
+  halo_of(instance).start(array,
+                          std::exchange(instance.has_sent_halo, true) ? urgent : dense::kAllSides);
 }
 
 dense::Halo& Instances::halo_of(Instance& instance) {

@@ -60,6 +60,8 @@ struct Instance {
   /// Then a snapshot leaves its values out.
   bool comes_from_outside() const { return is_copy || (is_row && !is_sparse()); }
 
+  bool has_sent_halo = false;
+
   bool is_sealed = false;  // See seals.h.
   Reads reads;
 
@@ -146,7 +148,8 @@ class Instances {
   void forget();
 
   /// Starts to refresh its ghosts, if it has any and they are stale.
-  void start_halo(Instance& instance);
+  /// The sides that are not `urgent` may wait (dense/halo.h).
+  void start_halo(Instance& instance, dense::Sides urgent = dense::kAllSides);
   /// Of a dense array that has ghosts. Collective, if it has to be made.
   dense::Halo& halo_of(Instance& instance);
   /// Ends the refresh that is under way, if any.

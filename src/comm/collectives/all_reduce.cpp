@@ -20,7 +20,7 @@ Forest forest_of_machines(const transport::Placement& placement, const Ownership
   return cover(ownership.tiles_of(ranks), ownership.tiles());
 }
 
-/// The largest state for which `swap_forests` beats `scatter_and_gather`, which has twice the
+/// The largest state for which a swap beats `scatter_and_gather`, which has twice the
 /// steps. All must agree, so all judge by one typical machine.
 std::size_t most_bytes_to_swap(const transport::Placement& placement, const Ownership& ownership) {
   if (placement.machines() <= 2) return SIZE_MAX;
@@ -33,17 +33,21 @@ std::size_t most_bytes_to_swap(const transport::Placement& placement, const Owne
   return kStepBytes * routes.stages().size() / nodes;
 }
 
+int fewest_seats(const transport::Placement& placement) {
+  int seats = placement.workers();
+  for (int machine = 0; machine < placement.machines(); ++machine)
+    seats = std::min(seats, placement.workers_on(machine));
+  return seats;
+}
+
 /// Every machine must have a seat for each lane. Lanes share out the work of two machines that talk
 /// only to each other. Among many they add packets, and a step lasts until the latest has come.
-int most_lanes(const transport::Placement& placement) {
+int most_lanes(const transport::Placement& placement, int first_seat) {
   std::size_t peers = 1;
   const Routes routes = Routes::between_machines(placement, placement.machines() / 2);
   for (const RouteStage& stage : routes.stages())
     peers = std::max(peers, stage.subgroups.size() - 1);
-  int lanes = std::max<int>(1, kMostLanes / (peers * peers));
-  for (int machine = 0; machine < placement.machines(); ++machine)
-    lanes = std::min(lanes, placement.workers_on(machine));
-  return lanes;
+  return std::clamp<int>(kMostLanes / (peers * peers), 1, fewest_seats(placement) - first_seat);
 }
 
 /// Where each field of each node of a packed forest is.
@@ -58,10 +62,12 @@ std::vector<const std::byte*> states_in(const Packing& packing, const std::byte*
 
 }  // namespace
 
-AllReduce::AllReduce(transport::Endpoint& endpoint, const Ownership& ownership)
+AllReduce::AllReduce(transport::Endpoint& endpoint, const Ownership& ownership, Seats seats)
     : endpoint_(endpoint),
       most_bytes_to_swap_(most_bytes_to_swap(endpoint.placement(), ownership)),
-      most_lanes_(most_lanes(endpoint.placement())),
+      first_lane_seat_(
+          seats == Seats::all_but_the_first && fewest_seats(endpoint.placement()) > 1 ? 1 : 0),
+      most_lanes_(most_lanes(endpoint.placement(), first_lane_seat_)),
       has_one_tile_(ownership.tiles_of(endpoint.rank()).size() == 1),
       own_fold_(TreeFold::of_tiles(ownership.tiles_of(endpoint.rank()), ownership.tiles())),
       local_(endpoint, ownership, own_fold_),
@@ -74,6 +80,10 @@ AllReduce::AllReduce(transport::Endpoint& endpoint, const Ownership& ownership)
       workers_(endpoint, Routes::between_workers(endpoint.placement(), endpoint.rank()),
                ownership.tiles(),
                [&](Run ranks) { return cover(ownership.tiles_of(ranks), ownership.tiles()); }) {}
+
+bool AllReduce::gains_by_starting_early(const Field& field) {
+  return field.parts > 1 && field.bytes() >= kLeastBytesToSlice && field.bytes() < kLongBytes;
+}
 
 void AllReduce::start(std::span<const Field> fields) {
   endpoint_.check_lockstep([&] {
@@ -90,7 +100,17 @@ void AllReduce::start(std::span<const Field> fields) {
       short_.add(field);
     }
   }
-  if (short_.count() > 0) local_.arrive(short_);
+  if (short_.count() == 0) return;
+  lanes_.clear();
+  if (endpoint_.placement().machines() > 1)
+    cut_into_slices(short_, is_worth_slicing(short_) ? most_lanes_ : 1, kLeastLaneBytes, lanes_);
+  for (Slice& slice : lanes_) slice.seat += first_lane_seat_;
+  own_lane_ = slices_of(lanes_, endpoint_.seat());
+  if (local_.arrive(short_, lanes_))
+    duty_ = Duty::help;
+  else if (!own_lane_.empty() && swaps())
+    duty_ = Duty::start_lane;
+  if (duty_ != Duty::none) endpoint_.begin_errand(*this);
 }
 
 void AllReduce::finish() {
@@ -98,15 +118,50 @@ void AllReduce::finish() {
   for (const Field* field : long_) combine_long_field(*field);
 }
 
+bool AllReduce::advance() {
+  const Duty before = duty_;
+  if (duty_ == Duty::help && local_.try_to_help(short_))
+    duty_ = !own_lane_.empty() && swaps() ? Duty::start_lane : Duty::none;
+  if (duty_ == Duty::start_lane && local_.has_forest()) {
+    machines_.start_swap(lane_, open_lane());
+    duty_ = Duty::swap;
+  }
+  if (duty_ == Duty::swap) {
+    if (const std::byte* const result = machines_.advance_swap(lane_)) {
+      lane_.unpack_results(result);
+      local_.announce_results();
+      duty_ = Duty::none;
+    }
+  }
+  if (duty_ == before) return false;
+  if (duty_ == Duty::none) endpoint_.end_errand(*this);
+  return true;
+}
+
 void AllReduce::finish_short_fields() {
-  local_.help(short_);
-  if (endpoint_.placement().machines() == 1) return local_.take_results(short_);
-  cut_into_slices(short_, is_worth_slicing(short_) ? most_lanes_ : 1, kLeastLaneBytes, lanes_);
-  if (const std::span lane = slices_of(lanes_, endpoint_.seat()); !lane.empty()) trade_lane(lane);
+  // A wait names the worker on another machine whose death would end it.
+  const auto awaited = [this] { return duty_ == Duty::swap ? machines_.awaited() : Rank(-1); };
+  while (duty_ != Duty::none) {
+    const Rank rank = awaited();
+    endpoint_.wait_until(
+        [&] {
+          advance();
+          return duty_ == Duty::none || awaited() != rank;
+        },
+        rank);
+  }
+  if (lanes_.empty()) return local_.take_results(short_);
+  if (!own_lane_.empty() && !swaps()) {
+    const std::byte* const forest = open_lane();
+    machines_.scatter_and_gather(lane_, states_in(lane_, forest, local_.nodes()));
+    local_.announce_results();
+  }
+  if (!own_lane_.empty()) endpoint_.flush();
   local_.take_results(short_, lanes_);
 }
 
-void AllReduce::trade_lane(std::span<const Slice> lane) {
+const std::byte* AllReduce::open_lane() {
+  const std::span<const Slice> lane = own_lane_;
   lane_fields_.clear();
   for (const Slice& slice : lane) {
     const Field& field = short_.field(slice.field);
@@ -120,12 +175,7 @@ void AllReduce::trade_lane(std::span<const Slice> lane) {
   const std::byte* const forest = local_.forest(short_, lane, lane_);
   std::byte* const results = local_.room_for_results(short_);
   for (std::size_t i = 0; i < lane.size(); ++i) lane_fields_[i].result = results + lane[i].offset;
-  if (short_.bytes() <= most_bytes_to_swap_)
-    lane_.unpack_results(machines_.swap_forests(lane_, forest));
-  else
-    machines_.scatter_and_gather(lane_, states_in(lane_, forest, local_.nodes()));
-  local_.announce_results();
-  endpoint_.flush();
+  return forest;
 }
 
 void AllReduce::combine_long_field(const Field& field) {

@@ -78,39 +78,60 @@ CombiningTree::~CombiningTree() {
   for (Level& level : levels_) level.registers.release();
 }
 
-void CombiningTree::arrive(const Packing& packing) {
+bool CombiningTree::arrive(const Packing& packing, std::span<const Slice> lanes) {
   ++round_;
   std::byte* own = reserve(own_, own_fold_.registers() * packing.bytes());
   packing.fold_tiles(own_fold_, own);
 
   sharing_ = seats_ > 1 && !endpoint_.is_crowded() && is_worth_slicing(packing);
-  if (sharing_) return post(board_->own_forests(seats_)[seat_], own);
-  if (const std::byte* forest = climb(packing, own)) post(board_->forest, forest);
-}
-
-void CombiningTree::help(const Packing& packing) {
-  if (!sharing_) return;
+  if (!sharing_) {
+    if (const std::byte* forest = climb(packing, own)) post(board_->forest, forest);
+    return false;
+  }
+  post(board_->own_forests(seats_)[seat_], own);
   if (!everyone_) {
     std::vector<Forest> forests;
     for (int seat = 0; seat < seats_; ++seat) forests.push_back(forest_of({seat, seat + 1}));
     everyone_.emplace(forests, ownership_.tiles());
   }
-  cut_into_slices(packing, seats_, kSliceBytes, slices_);
+  if (lanes.empty())
+    cut_into_slices(packing, seats_, kSliceBytes, slices_);
+  else
+    slices_.assign(lanes.begin(), lanes.end());
+  forests_.assign(seats_, nullptr);
+  return !slices_of(slices_, seat_).empty();
+}
+
+/// It asks for each seat's states as soon as they are posted, so only the last seat's are missed.
+bool CombiningTree::try_to_help(const Packing& packing) {
   const std::span mine = slices_of(slices_, seat_);
-  if (mine.empty()) return;
-  const std::span notices(board_->own_forests(seats_), seats_);
-  await_all(notices);
-  forests_.clear();
-  for (const Notice& notice : notices) forests_.push_back(endpoint_.at(notice.offset));
-  std::byte* registers = reserve(slice_registers_, everyone_->fold.registers() * packing.bytes());
   const std::size_t first = mine.front().offset, end = mine.back().offset + mine.back().bytes;
-  for (const auto [seat, node] : everyone_->origins)
-    prefetch({forests_[seat] + node * packing.bytes() + first, end - first});
+  const Notice* const notices = board_->own_forests(seats_);
+  bool all_are_here = true;
+  for (int seat = 0; seat < seats_; ++seat) {
+    if (forests_[seat] != nullptr) continue;
+    if (notices[seat].round.load(std::memory_order_acquire) != round_) {
+      all_are_here = false;
+      continue;
+    }
+    forests_[seat] = endpoint_.at(notices[seat].offset);
+    for (const auto [from, node] :
+         std::ranges::equal_range(everyone_->origins, seat, {}, &Merge::Origin::forest))
+      prefetch({forests_[seat] + node * packing.bytes() + first, end - first});
+  }
+  if (!all_are_here) return false;
+  std::byte* registers = reserve(slice_registers_, everyone_->fold.registers() * packing.bytes());
   for (const Slice& slice : mine) {
     packing.merge(*everyone_, forests_.data(), registers, slice.field, slice.parts);
     count_read(everyone_->origins.size() * slice.bytes);
   }
   post(board_->combined_slices(seats_)[seat_], registers);
+  return true;
+}
+
+/// If the fields are sliced, a lane is the slice that this worker has combined itself.
+bool CombiningTree::has_forest() const {
+  return sharing_ || board_->forest.round.load(std::memory_order_acquire) == round_;
 }
 
 const std::byte* CombiningTree::forest(const Packing& packing, std::span<const Slice> wanted,

@@ -31,12 +31,15 @@ class CombiningTree {
     return (levels_.empty() ? own_fold_ : levels_.back().merge.fold).outputs().size();
   }
 
-  /// Brings the states of this worker's tiles. Never waits.
-  void arrive(const Packing& packing);
-  /// Everyone calls this after `arrive`, to do their share of combining long fields.
-  void help(const Packing& packing);
+  /// Brings the states of this worker's tiles. If long fields are sliced, it is into these `lanes`,
+  /// or without any, among all the seats. Returns whether this worker has a slice. Never waits.
+  bool arrive(const Packing& packing, std::span<const Slice> lanes);
+  /// Combines that slice, if all have arrived.
+  bool try_to_help(const Packing& packing);
 
-  /// Waits for some of the machine's forest, and packs it as `part` says, whose fields are those
+  /// Whether `forest` would return at once, for this worker's lane.
+  bool has_forest() const;
+  /// Packs some of the machine's forest as `part` says, whose fields are those
   /// `wanted`. It lasts until the next call.
   const std::byte* forest(const Packing& packing, std::span<const Slice> wanted,
                           const Packing& part);
@@ -96,9 +99,9 @@ class CombiningTree {
   Board* board_ = nullptr;
   std::uint64_t round_ = 0;
   bool sharing_ = false;
-  std::vector<Slice> slices_;  // By seat.
-  std::vector<const std::byte*> forests_;
-  std::vector<Target> targets_;  // By offset.
+  std::vector<Slice> slices_;              // By seat.
+  std::vector<const std::byte*> forests_;  // By seat, of those that have been seen to arrive.
+  std::vector<Target> targets_;            // By offset.
   std::vector<std::byte> collected_;
 };
 

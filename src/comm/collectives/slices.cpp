@@ -5,8 +5,7 @@
 namespace tessel::collectives {
 
 bool is_worth_slicing(const Packing& packing) {
-  constexpr std::size_t kLeastBytes = 4096;
-  if (packing.bytes() < kLeastBytes) return false;
+  if (packing.bytes() < kLeastBytesToSlice) return false;
   std::size_t divisible = 0;
   for (std::size_t f = 0; f < packing.count(); ++f)
     if (packing.field(f).parts > 1) divisible += packing.field(f).bytes();

@@ -15,6 +15,8 @@ struct Slice {
   std::size_t offset, bytes;  // In a packed node.
 };
 
+constexpr std::size_t kLeastBytesToSlice = 4096;
+
 /// Whether there is enough, in fields that can be cut, to repay sharing the work on it.
 bool is_worth_slicing(const Packing& packing);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "comm/transport/message_reader.h"
+
 namespace tessel::collectives {
 
 using transport::Buffer;
@@ -21,27 +23,40 @@ StagedAllReduce::StagedAllReduce(transport::Endpoint& endpoint, Routes routes, i
   }
 }
 
-const std::byte* StagedAllReduce::swap_forests(const Packing& packing, const std::byte* forest) {
-  for (std::size_t level = 0; level < stages_.size(); ++level) {
-    const RouteStage& stage = routes_.stages()[level];
-    StageState& state = stages_[level];
-    for (const int member : state.audience)
-      endpoint_.send(routes_.rank_of(member), tag_,
-                     {forest, state.nodes[stage.own] * packing.bytes()});
-    forests_.assign(stage.subgroups.size(), forest);
-    for (int other = 0; other < std::ssize(stage.subgroups); ++other) {
-      if (other == stage.own) continue;
-      received_.push_back(endpoint_.receive(routes_.rank_of(stage.informant_in(other)), tag_,
-                                            state.nodes[other] * packing.bytes()));
-      forests_[other] = received_.back().data();
+void StagedAllReduce::start_swap(const Packing& packing, const std::byte* forest) {
+  level_ = 0;
+  send_forest(packing, forest);
+}
+
+void StagedAllReduce::send_forest(const Packing& packing, const std::byte* forest) {
+  const RouteStage& stage = routes_.stages()[level_];
+  const StageState& state = stages_[level_];
+  for (const int member : state.audience)
+    endpoint_.send(routes_.rank_of(member), tag_,
+                   {forest, state.nodes[stage.own] * packing.bytes()});
+  forests_.assign(stage.subgroups.size(), forest);
+  next_ = 0;
+}
+
+const std::byte* StagedAllReduce::advance_swap(const Packing& packing) {
+  for (;;) {
+    const RouteStage& stage = routes_.stages()[level_];
+    StageState& state = stages_[level_];
+    for (; next_ < std::ssize(stage.subgroups); ++next_) {
+      if (next_ == stage.own) continue;
+      Buffer message = endpoint_.try_receive(awaited(), tag_);
+      if (!message) return nullptr;
+      transport::expect_framed(message.size() == state.nodes[next_] * packing.bytes(),
+                               "a message of a collective");
+      forests_[next_] = received_.emplace_back(std::move(message)).data();
     }
     const std::size_t bytes = state.merge.fold.registers() * packing.bytes();
     if (state.registers.size() < bytes) state.registers.resize(bytes);
     packing.merge(state.merge, forests_.data(), state.registers.data());
     received_.clear();
-    forest = state.registers.data();
+    if (++level_ == stages_.size()) return state.registers.data();
+    send_forest(packing, state.registers.data());
   }
-  return forest;
 }
 
 /// One stage of `scatter_and_gather`. A supplier and a customer trade the parts that are in both

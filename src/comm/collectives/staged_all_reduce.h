@@ -11,7 +11,7 @@
 namespace tessel::collectives {
 
 /// An all-reduce by messages, among machines or workers, in one stage for each level of `routes`.
-/// Short states go by recursive doubling with a higher radix (`swap_forests`), and long ones by
+/// Short states go by recursive doubling with a higher radix (`start_swap`), and long ones by
 /// Rabenseifner's algorithm (`scatter_and_gather`). Both combine along the fixed tree.
 class StagedAllReduce {
  public:
@@ -20,8 +20,12 @@ class StagedAllReduce {
                   const std::function<Forest(Run members)>& forest_of);
 
   /// Fewest steps: at each stage every member gets every subgroup's whole forest. Takes this
-  /// member's packed forest, and returns the packed result, which lasts until the next call.
-  const std::byte* swap_forests(const Packing& packing, const std::byte* forest);
+  /// member's packed forest, which must last until the swap ends.
+  void start_swap(const Packing& packing, const std::byte* forest);
+  /// Never waits. Gives the packed result once it is there, and it lasts until the next swap.
+  const std::byte* advance_swap(const Packing& packing);
+  /// Whose message the swap lacks.
+  Rank awaited() const { return routes_.rank_of(routes_.stages()[level_].informant_in(next_)); }
 
   /// Fewest bytes: a reduce-scatter up the stages and an all-gather down them, so that a member
   /// receives little more than two states. Writes the fields' results.
@@ -37,12 +41,16 @@ class StagedAllReduce {
   };
   class Scatter;
 
+  void send_forest(const Packing& packing, const std::byte* forest);
+
   transport::Endpoint& endpoint_;
   transport::Tag tag_;
   Routes routes_;
   std::vector<StageState> stages_;  // One for each stage.
   std::vector<transport::Buffer> received_;
   std::vector<const std::byte*> forests_;
+  std::size_t level_ = 0;  // Of a swap,
+  int next_ = 0;           // and the subgroup that it is to hear from next.
 };
 
 }  // namespace tessel::collectives

@@ -1,5 +1,7 @@
 #include "comm/collectives/team.h"
 
+#include <algorithm>
+
 #include "comm/collectives/all_reduce.h"
 #include "comm/collectives/routes.h"
 #include "comm/collectives/stage_mail.h"
@@ -27,8 +29,20 @@ void Team::await(Ticket ticket) {
   finish_round();
 }
 
+void Team::send_long_fields_ahead() {
+  if (size() == 1 || finished_ != started_ || !sent_ahead_.empty()) return;
+  for (const Field& field : queued_)
+    if (AllReduce::gains_by_starting_early(field)) sent_ahead_.push_back(field);
+  if (sent_ahead_.empty()) return;
+  std::erase_if(queued_, AllReduce::gains_by_starting_early);
+  if (!ahead_)
+    ahead_ =
+        std::make_unique<AllReduce>(endpoint_, ownership_, AllReduce::Seats::all_but_the_first);
+  ahead_->start(sent_ahead_);
+}
+
 void Team::start_round() {
-  if (queued_.empty()) return;
+  if (queued_.empty() && (sent_ahead_.empty() || finished_ != started_)) return;
   finish_round();
   under_way_.swap(queued_);
   ++started_;
@@ -37,6 +51,8 @@ void Team::start_round() {
 
 void Team::finish_round() {
   if (finished_ == started_) return;
+  if (!sent_ahead_.empty()) ahead_->finish();
+  sent_ahead_.clear();
   by_tile_->finish();
   under_way_.clear();
   ++finished_;

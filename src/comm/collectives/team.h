@@ -44,6 +44,9 @@ class Team {
   void await(Ticket ticket);
   /// Starts a round for all that is enqueued, if anything is, so that other work can overlap it.
   void start_round();
+  /// Sends the next round's long fields on their way, before a wait for something that its other
+  /// fields need. Those are then short, and overtake them.
+  void send_long_fields_ahead();
   /// How many rounds have been started.
   std::int64_t rounds() const { return started_ + other_rounds_; }
   /// Counts a round that was made by other means, such as a scan.
@@ -67,8 +70,8 @@ class Team {
   Ownership ownership_;
   std::unique_ptr<Routes> routes_;
   std::unique_ptr<Pigeonholes> pigeonholes_;
-  std::unique_ptr<AllReduce> by_tile_, by_rank_;
-  std::vector<Field> queued_, under_way_;
+  std::unique_ptr<AllReduce> by_tile_, by_rank_, ahead_;
+  std::vector<Field> queued_, under_way_, sent_ahead_;
   Ticket started_ = 0, finished_ = 0;
   std::int64_t other_rounds_ = 0;
 };

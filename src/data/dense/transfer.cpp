@@ -38,6 +38,7 @@ bool Census::finds_many(collectives::Team& team, std::size_t sends, std::size_t 
 
 void Transfer::Message::add(Part part, std::size_t element_bytes) {
   part.offset = std::exchange(bytes, bytes + part.echo.source.size() * element_bytes);
+  sides |= part.sides;
   parts.push_back(part);
 }
 
@@ -47,7 +48,7 @@ void Transfer::Message::pack_into(std::byte* packed, const Array& source) const 
 }
 
 void Transfer::Message::unpack_from(const std::byte* packed, std::span<const Patch> targets) const {
-  for (const auto& [echo, tile, target, offset] : parts) {
+  for (const auto& [echo, tile, target, on_sides, offset] : parts) {
     const Patch& to = targets[target];
     copy(Patch::packed(packed + offset, echo.source, to.element_bytes), echo.first(),
          echo.direction, to, echo.box);
@@ -60,12 +61,31 @@ Transfer::Instalment::Instalment(collectives::Team& team, ByRank to_rank, ByRank
   for (auto& [rank, message] : from_rank) incoming.push_back(std::move(message));
 }
 
-void Transfer::Instalment::send(const Array& source) {
+/// It waits for room for all messages, so that `send` never has to.
+void Transfer::Instalment::begin() {
   exchange.start();
   for (std::size_t i = 0; i < outgoing.size(); ++i) {
+    exchange.outgoing(i);
+    outgoing[i].is_due = true;
+  }
+  for (Message& message : incoming) message.is_due = true;
+}
+
+bool Transfer::Instalment::send(const Array& source, Sides sides) {
+  bool has_sent = false;
+  for (std::size_t i = 0; i < outgoing.size(); ++i) {
+    if ((outgoing[i].sides & sides) == 0 || !std::exchange(outgoing[i].is_due, false)) continue;
     outgoing[i].pack_into(exchange.outgoing(i).data(), source);
     exchange.send(i);
+    has_sent = true;
   }
+  return has_sent;
+}
+
+void Transfer::Instalment::take(std::size_t message, std::span<const Patch> targets) {
+  const std::byte* const packed = exchange.incoming(message).data();
+  if (std::exchange(incoming[message].is_due, false))
+    incoming[message].unpack_from(packed, targets);
 }
 
 Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& format,
@@ -89,7 +109,7 @@ Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& 
       }
       const Box of_concern = mine ? echo.source : intersection(echo.source, held);
       layout.for_each_overlap(of_concern, [&](TileId tile, const Box& shared) {
-        const Part part{echo.from(shared), tile, request.target};
+        const Part part{echo.from(shared), tile, request.target, request.sides};
         if (mine && owned.contains(tile))
           local_.push_back(part);
         else if (mine)
@@ -122,7 +142,7 @@ void Transfer::plan_instalments(collectives::Team& team, const Layout& layout,
                                element_bytes, endpoint_->placement().machines());
       for (const auto& [of, box, instalment] : portions) {
         const Part& part = message.parts[of];
-        cut[instalment][rank].add({part.echo.from(box), part.source_tile, part.target},
+        cut[instalment][rank].add({part.echo.from(box), part.source_tile, part.target, part.sides},
                                   element_bytes);
       }
       if (portions.empty()) cut.back()[rank] = std::move(message);
@@ -203,31 +223,61 @@ void Transfer::send_ahead(const Array& source, const IsFinal& is_final) {
     for (const Message& message : instalments_[sent_ahead_].outgoing)
       for (const Part& part : message.parts)
         if (!is_final(part.source_tile, part.echo.source)) return;
-    instalments_[sent_ahead_].send(source);
+    instalments_[sent_ahead_].begin();
+    instalments_[sent_ahead_].send(source, kAllSides);
   }
 }
 
-void Transfer::start(const Array& source, std::span<const Patch> targets) {
+void Transfer::start(const Array& source, std::span<const Patch> targets, Sides sides) {
   endpoint_->send_together([&] {
-    for (Instalment& instalment : std::span(instalments_).subspan(std::exchange(sent_ahead_, 0)))
-      instalment.send(source);
+    for (Instalment& instalment : std::span(instalments_).subspan(std::exchange(sent_ahead_, 0))) {
+      instalment.begin();
+      instalment.send(source, sides);
+    }
     for (std::size_t i = 0; i < relayed_out_.size(); ++i)
       relayed_out_[i].pack_into(relay_->outgoing(i), source);
-    if (relay_) relay_->start();
+    is_relaying_ = relay_ != nullptr;
+    if (is_relaying_) relay_->start();
   });
-  for (const auto& [echo, tile, target, offset] : local_)
+  for (const auto& [echo, tile, target, on_sides, offset] : local_)
     copy(source.tile(tile).patch, echo.first(), echo.direction, targets[target], echo.box);
   for (const Request& side : constant_)
     fill(targets[side.target], side.box, source.format().border_value.data());
 }
 
-void Transfer::finish(std::span<const Patch> targets) {
-  if (relay_) relay_->finish();
-  for (std::size_t i = 0; i < relayed_in_.size(); ++i)
-    relayed_in_[i].unpack_from(relay_->incoming(i), targets);
-  for (auto& [exchange, outgoing, incoming] : instalments_)
-    for (std::size_t i = 0; i < incoming.size(); ++i)
-      incoming[i].unpack_from(exchange.incoming(i).data(), targets);
+void Transfer::finish(std::span<const Patch> targets, Sides sides) {
+  if (std::exchange(is_relaying_, false)) {
+    relay_->finish();
+    for (std::size_t i = 0; i < relayed_in_.size(); ++i)
+      relayed_in_[i].unpack_from(relay_->incoming(i), targets);
+  }
+  for (Instalment& instalment : instalments_)
+    for (std::size_t i = 0; i < instalment.incoming.size(); ++i)
+      if ((instalment.incoming[i].sides & sides) != 0) instalment.take(i, targets);
+}
+
+bool Transfer::send_rest(const Array& source) {
+  bool has_sent = false;
+  for (Instalment& instalment : instalments_) has_sent |= instalment.send(source, kAllSides);
+  return has_sent;
+}
+
+bool Transfer::take_what_has_come(std::span<const Patch> targets) {
+  bool has_taken = false;
+  for (Instalment& instalment : instalments_)
+    for (std::size_t i = 0; i < instalment.incoming.size(); ++i) {
+      if (!instalment.incoming[i].is_due || !instalment.exchange.has_arrived(i)) continue;
+      instalment.take(i, targets);
+      has_taken = true;
+    }
+  return has_taken;
+}
+
+bool Transfer::is_idle() const {
+  return std::ranges::none_of(instalments_, [](const Instalment& instalment) {
+    return std::ranges::any_of(instalment.outgoing, &Message::is_due) ||
+           std::ranges::any_of(instalment.incoming, &Message::is_due);
+  });
 }
 
 BoxBroadcast::BoxBroadcast(collectives::Team& team, const Layout& layout, const Format& format,

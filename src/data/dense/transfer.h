@@ -29,6 +29,12 @@ class Census {
   bool many_ = false;
 };
 
+/// Some sides of a tile, a bit for each.
+using Sides = std::uint32_t;
+constexpr Sides kAllSides = ~Sides{0};
+constexpr Sides side_below(int dimension) { return Sides{1} << 2 * dimension; }
+constexpr Sides side_above(int dimension) { return Sides{2} << 2 * dimension; }
+
 /// Copies boxes of a distributed array to the workers that want them, with the array's border
 /// applied. Halos, fetches and changes of layout are all transfers.
 ///
@@ -40,7 +46,8 @@ class Transfer {
   struct Request {
     TileId tile;  // Who wants it.
     Box box;
-    int target = 0;  // Which of that worker's targets it goes to.
+    int target = 0;           // Which of that worker's targets it goes to.
+    Sides sides = kAllSides;  // Of that tile, on which the box lies.
   };
 
   /// `requests` has all of this worker's, and at least those of others that concern its tiles. Any
@@ -62,20 +69,30 @@ class Transfer {
   /// Sends those instalments of the next use that are final. Not collective.
   void send_ahead(const Array& source, const IsFinal& is_final);
   /// Reads the source, which may change afterwards. Fills the parts that need no message.
-  void start(const Array& source, std::span<const Patch> targets);
-  /// Waits for the rest.
-  void finish(std::span<const Patch> targets);
+  /// It may leave out the messages that have nothing for these `sides`, until `send_rest`.
+  void start(const Array& source, std::span<const Patch> targets, Sides sides = kAllSides);
+  /// Waits for the other parts on these sides.
+  void finish(std::span<const Patch> targets, Sides sides = kAllSides);
+
+  // These never wait, and are not collective. They return whether there was anything to do.
+  bool send_rest(const Array& source);
+  bool take_what_has_come(std::span<const Patch> targets);
+  /// Whether neither can have anything more to do in this use.
+  bool is_idle() const;
 
  private:
   struct Part {
     Echo echo;
     TileId source_tile;
     int target = 0;
+    Sides sides = kAllSides;
     std::size_t offset = 0;  // In the message, where the echo's source is packed.
   };
   struct Message {
     std::vector<Part> parts;
     std::size_t bytes = 0;
+    Sides sides = 0;
+    bool is_due = false;  // To be packed, or unpacked, in this use.
 
     void add(Part part, std::size_t element_bytes);
     void pack_into(std::byte* packed, const Array& source) const;
@@ -84,7 +101,9 @@ class Transfer {
   using ByRank = std::map<Rank, Message>;
   struct Instalment {
     Instalment(collectives::Team& team, ByRank to_rank, ByRank from_rank);
-    void send(const Array& source);
+    void begin();
+    bool send(const Array& source, Sides sides);
+    void take(std::size_t message, std::span<const Patch> targets);
 
     collectives::Exchange exchange;
     std::vector<Message> outgoing, incoming;
@@ -104,6 +123,7 @@ class Transfer {
   std::vector<Request> constant_;        // What lies beyond a constant border.
   std::vector<Instalment> instalments_;  // The last has whatever is not cut up.
   std::size_t sent_ahead_ = 0;
+  bool is_relaying_ = false;
   std::vector<Message> relayed_out_, relayed_in_;
   std::unique_ptr<scatter::Relay> relay_;
 };

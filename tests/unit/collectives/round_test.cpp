@@ -117,6 +117,41 @@ TEST(Round, CarriesEverythingThatIsWaiting) {
   });
 }
 
+TEST(Round, MaySendItsLongFieldsAhead) {
+  for (const Crew& crew : assorted_crews()) {
+    run_workers(crew, [](Team& team) {
+      for (int round = 0; round < 8; ++round) {
+        Words few(team, 3, false, round), many(team, round < 6 ? 700 : 9000, true, 10 + round),
+            later(team, 600, true, 20 + round);
+        if (round % 2 == 0) team.enqueue(few.field());
+        const Team::Ticket ticket = team.enqueue(many.field());
+        team.send_long_fields_ahead();
+        if (round % 3 == 0) barrier(team);
+        if (round % 4 < 2) team.enqueue(later.field());
+        team.send_long_fields_ahead();
+        team.await(ticket);
+        EXPECT_EQ(team.rounds(), round + 1);
+        many.expect_result();
+        if (round % 2 == 0) few.expect_result();
+        if (round % 4 < 2) later.expect_result();
+      }
+    });
+  }
+}
+
+TEST(Round, CrossesWhileItsWorkersWaitForSomethingElse) {
+  run_workers({2, 2, 2}, [](Team& team) {
+    Words many(team, 700, true, 1);
+    const std::int64_t& received = team.endpoint().counters().received_messages;
+    const Team::Ticket ticket = team.enqueue(many.field());
+    const std::int64_t before = received;
+    team.send_long_fields_ahead();
+    team.endpoint().wait_until([&] { return received > before; });
+    team.await(ticket);
+    many.expect_result();
+  });
+}
+
 /// How many messages each worker puts on the network in a round.
 std::vector<std::int64_t> network_messages(const Crew& crew, std::size_t words, bool divisible) {
   const Shared<std::int64_t> messages(crew.workers);

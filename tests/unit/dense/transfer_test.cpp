@@ -37,15 +37,21 @@ Array random_array(Team& team, Dice& dice, const SharedLayout& layout, int wides
   return Array(layout, dice.format(layout->region().rank, widest), team.own_tiles());
 }
 
-void expect_fresh_ghosts(const Array& array, std::int64_t start) {
+void expect_fresh_ghosts(const Array& array, std::int64_t start, Sides sides = kAllSides) {
   const Format& format = array.format();
   for (const Tile& tile : array.tiles())
     for_each_position(grown(tile.box, format.below, format.above), [&](const Point& position) {
       int faces = 0;
-      for (int d = 0; d < tile.box.rank; ++d)
-        faces += position[d] < tile.box.low[d] || position[d] >= tile.box.high[d];
+      bool is_wanted = true;
+      for (int d = 0; d < tile.box.rank; ++d) {
+        const bool is_below = position[d] < tile.box.low[d],
+                   is_above = position[d] >= tile.box.high[d];
+        faces += is_below || is_above;
+        is_wanted &= (!is_below || (sides & side_below(d)) != 0) &&
+                     (!is_above || (sides & side_above(d)) != 0);
+      }
       const auto expected = numbered(array, start, position);
-      if (!expected || (faces > 1 && !format.corners)) return;
+      if (!expected || !is_wanted || (faces > 1 && !format.corners)) return;
       ASSERT_EQ(element(tile.patch, position), *expected);
     });
 }
@@ -60,6 +66,44 @@ TEST_P(Transfers, HalosOfAnyWidthFollowTheBorder) {
       halo.refresh(array);
       expect_fresh_ghosts(array, start);
     }
+  });
+}
+
+TEST_P(Transfers, TheUrgentSidesOfAHaloComeFirst) {
+  for_many_seeds([](Team& team, Dice& dice) {
+    Array array =
+        random_array(team, dice, dice.layout(dice.region(dice(1, 3), 8), team.tiles()), 5);
+    Halo halo(team, array);
+    for (std::int64_t start : {1000, 2000, 3000}) {
+      const auto urgent = Sides(dice(1, 63));
+      number(array, start);
+      halo.start(array, urgent);
+      halo.await_urgent(array);
+      expect_fresh_ghosts(array, start, urgent);
+      if (dice(0, 1) == 0) collectives::barrier(team);
+      halo.finish(array);
+      expect_fresh_ghosts(array, start);
+    }
+  });
+}
+
+TEST(Halo, SendsItsOtherSidesWhileItsWorkerWaitsForSomethingElse) {
+  testing::run_workers({2, 2, 2}, [](Team& team) {
+    Array array(std::make_shared<Layout>(Layout::balanced(Region::of({100}), 2)), {8, {1}, {1}},
+                team.own_tiles());
+    Halo halo(team, array);
+    number(array, 1);
+    const transport::Counters& counters = team.endpoint().counters();
+    const transport::Counters before = counters;
+    halo.start(array, side_below(0));
+    halo.await_urgent(array);
+    EXPECT_EQ(counters.sent_messages - before.sent_messages, team.rank() == 0 ? 1 : 0);
+    team.endpoint().wait_until([&] {
+      return counters.sent_messages > before.sent_messages &&
+             counters.received_messages > before.received_messages;
+    });
+    expect_fresh_ghosts(array, 1);
+    halo.finish(array);
   });
 }
 
