@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <cstring>
 
+#ifdef __x86_64__
+#include <emmintrin.h>
+#endif
+
 namespace tessel::collectives {
 namespace {
 
@@ -21,6 +25,19 @@ std::vector<Run> children_of(Run seats, Rank first_rank) {
   for (int begin = seats.begin; begin < seats.end; begin = children.back().end)
     children.push_back({begin, std::min(seats.end, begin + block - (first_rank + begin) % block)});
   return children;
+}
+
+/// Other cores hold the lines of `to`, which is aligned to 16. An ordinary store would wait to take
+/// each from them.
+void copy_past_caches(std::byte* to, const std::byte* from, std::size_t bytes) {
+  std::size_t done = 0;
+#ifdef __x86_64__
+  for (; done + sizeof(__m128i) <= bytes; done += sizeof(__m128i))
+    _mm_stream_si128(reinterpret_cast<__m128i*>(to + done),
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(from + done)));
+  _mm_sfence();
+#endif
+  std::memcpy(to + done, from + done, bytes - done);
 }
 
 }  // namespace
@@ -81,9 +98,12 @@ CombiningTree::~CombiningTree() {
 bool CombiningTree::arrive(const Packing& packing, std::span<const Slice> lanes) {
   ++round_;
   std::byte* own = reserve(own_, own_fold_.registers() * packing.bytes());
-  packing.fold_tiles(own_fold_, own);
-
   sharing_ = seats_ > 1 && !endpoint_.is_crowded() && is_worth_slicing(packing);
+  if (sharing_ && packing.count() == 1 && ownership_.tiles_of(endpoint_.rank()).size() == 1)
+    copy_past_caches(own, packing.field(0).states, packing.field(0).bytes());
+  else
+    packing.fold_tiles(own_fold_, own);
+
   if (!sharing_) {
     if (const std::byte* forest = climb(packing, own)) post(board_->forest, forest);
     return false;
