@@ -13,6 +13,7 @@
 #include "compiler/ir/large_tables.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
+#include "compiler/loops/feeds.h"
 #include "compiler/save_costs.h"
 #include "compiler/slow_paths.h"
 #include "compiler/trip_cost.h"
@@ -174,9 +175,15 @@ class Explainer {
                  (product.fusion
                       ? " (and its transpose, in one reading if its rows are placed in clusters)"
                       : "") +
-                 (product.factors > 1 ? "; two factors travel, where `A * (w * x)` would send one"
-                                      : "");
+                 factors_of(s.product);
         });
+  }
+
+  std::string factors_of(ProductId product) const {
+    if (program_.products[product].info.factors == 1) return "";
+    const std::optional<ArrayId> weights = loops::weights_of(program_, product);
+    return weights ? "; while " + name(*weights) + " is steady, a copy of the matrix may hold it"
+                   : "; two factors travel, where `A * (w * x)` would send one";
   }
 
   /// What the sweep reads that its own tile may not hold.

@@ -26,6 +26,19 @@ Strip::Strip(const dense::Blocks& blocks, std::int64_t first)
   box.high[0] = blocks.box().high[0];
 }
 
+Home::Home(const dense::Array& array, TileId tile, const dense::Region& swept)
+    : box(array.tile(tile).box), region(array.region().box()), patch(array.tile(tile).patch) {
+  dense::Point start{};
+  for (int d = 0; d < box.rank; ++d) {
+    start[d] = swept.ranges[d].first - array.region().ranges[d].first;
+    for (dense::Box* moved : {&box, &region}) {
+      moved->low[d] -= start[d];
+      moved->high[d] -= start[d];
+    }
+  }
+  patch.origin = std::uintptr_t(patch.at(start));
+}
+
 Cores::Cores(const plan::Sweep& sweep, std::span<const plan::ArrayId> arrays,
              const dense::Point& ghosts, bool echoes)
     : sweep_(sweep), arrays_(arrays.begin(), arrays.end()), echoes_(echoes) {
@@ -85,12 +98,13 @@ Cores::ByStage Cores::nested_in(const ByStage& next_trip, const Margins& least) 
 }
 
 dense::Box Cores::of(std::uint32_t stage, int nesting, const dense::Box& strip,
-                     const dense::Box& tile, const dense::Box& region) const {
+                     const dense::Box& share, const Home& home) const {
+  const dense::Box &tile = home.box, &region = home.region;
   const Margins &at_tiles = at_tiles_[nesting][stage], &at_strips = at_strips_[nesting][stage];
   dense::Box core = strip;
   for (int d = 0; d < core.rank; ++d) {
-    if (strip.low[d] > tile.low[d]) core.low[d] += at_strips.below[d];
-    if (strip.high[d] < tile.high[d]) core.high[d] -= at_strips.above[d];
+    if (strip.low[d] > share.low[d]) core.low[d] += at_strips.below[d];
+    if (strip.high[d] < share.high[d]) core.high[d] -= at_strips.above[d];
     if (echoes_ || tile.low[d] > region.low[d])
       core.low[d] = std::max(core.low[d], tile.low[d] + at_tiles.below[d]);
     if (echoes_ || tile.high[d] < region.high[d])

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "compiler/plan/sweep.h"
+#include "data/dense/array.h"
 #include "data/dense/blocks.h"
 
 namespace tessel::runtime {
@@ -27,6 +28,14 @@ struct Strip {
   std::int64_t first = 0, layers = 0, blocks_in_layer = 0, thickness = 0;
 };
 
+/// A tile of an array, in the positions of a sweep over all or part of that array.
+struct Home {
+  Home(const dense::Array& array, TileId tile, const dense::Region& swept);
+
+  dense::Box box, region;
+  dense::Patch patch;
+};
+
 /// The distance from a box's faces, on each side.
 struct Margins {
   dense::Point below{}, above{};
@@ -36,9 +45,9 @@ class Cores {
  public:
   static constexpr int kMostNesting = 2;
 
-  /// Each of the `arrays` covers the sweep's region, is stored by one stage, and is read only at
-  /// constant shifts. `ghosts` is the widest of theirs along each dimension. If
-  /// a border `echoes` their elements, it needs a shell as another tile would.
+  /// Each of the `arrays` is stored by one stage, at the sweep's own index, and is read only at
+  /// constant shifts. `ghosts` is the widest of theirs along each dimension. If a border `echoes`
+  /// their elements, it needs a shell as another tile would.
   Cores(const plan::Sweep& sweep, std::span<const plan::ArrayId> arrays, const dense::Point& ghosts,
         bool echoes);
 
@@ -47,9 +56,9 @@ class Cores {
 
   /// The core of what a stage stores. With a `nesting` of 0 it is never wanted again. With 1 it can
   /// be replayed from the shell around it. With 2 that is still so after a trip with a nesting of 1
-  /// has stored its own shell.
-  dense::Box of(std::uint32_t stage, int nesting, const dense::Box& strip, const dense::Box& tile,
-                const dense::Box& region) const;
+  /// has stored its own shell. `share` is all that the sweep runs on in that tile.
+  dense::Box of(std::uint32_t stage, int nesting, const dense::Box& strip, const dense::Box& share,
+                const Home& home) const;
 
  private:
   using ByStage = std::vector<Margins>;

@@ -1,6 +1,17 @@
 #include "runtime/feeder.h"
 
 namespace tessel::runtime {
+namespace {
+
+/// They last until this thread's next call.
+const char* second_factors(const char* pairs, std::int64_t count) {
+  thread_local std::array<double, dense::Blocks::kMostElements> seconds;
+  for (std::int64_t k = 0; k < count; ++k)
+    seconds[k] = reinterpret_cast<const double*>(pairs)[2 * k + 1];
+  return reinterpret_cast<const char*>(seconds.data());
+}
+
+}  // namespace
 
 Feeder::Feeder(const plan::Sweep& sweep, const plan::Feed& feed, const plan::Plan& plan)
     : feed_(feed) {
@@ -81,6 +92,7 @@ void Feeder::feed(BoundProduct& product, int tile, std::int64_t number, const de
     else
       pack(box, block);
   }
+  if (product.is_weighted) column = second_factors(column, box.size());
   if (must_inspect) product.non_finite->inspect(tile, number, column);
   product.product.feed(tile, number, column);
 }

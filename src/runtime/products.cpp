@@ -102,7 +102,10 @@ void Products::forget_stale(std::uint64_t changed_serial) {
   std::erase_if(prepared_, [&](const auto& entry) {
     const auto& [serial, prepared] = entry;
     if (serial != changed_serial && worker_.instances.all().contains(serial)) return false;
-    for (const auto& [id, bound] : prepared.products) bound->product.settle();
+    for (const auto& [id, bound] : prepared.products) {
+      bound->product.settle();
+      bound->weighting.settle();
+    }
     return true;
   });
 }
@@ -122,7 +125,10 @@ const Products::SharedProduct& Products::product_for(plan::ProductId id) {
 
 BoundProduct& Products::begin_feed(plan::ProductId id, const dense::Layout& layout,
                                    sparse::Last last) {
-  BoundProduct& bound = *(current_[id].fed = product_for(id));
+  const SharedProduct& plain = product_for(id);
+  const SharedProduct weighted =
+      plain->weighting.product_for(worker_, worker_.plan.products[id], plain->product);
+  BoundProduct& bound = *(current_[id].fed = weighted ? weighted : plain);
   check_layout(bound.product.fed_side(), layout);
   const std::optional<plan::ArrayId> scales = worker_.plan.products[id].scales;
   bound.product.begin_feed(last, scales ? &worker_.instances.for_reading(*scales) : nullptr);

@@ -7,6 +7,7 @@
 
 #include "data/sparse/products/non_finite.h"
 #include "runtime/instances.h"
+#include "runtime/weighting.h"
 
 namespace tessel::runtime {
 
@@ -17,14 +18,17 @@ struct BoundProduct {
   BoundProduct(Worker& worker, const plan::Product& planned,
                std::shared_ptr<const sparse::Operator> matrix);
 
-  void emit(int tile, std::int64_t block, char* column, const bool* wanted) {
-    product.emit(tile, block, column, wanted);
+  void emit(int tile, std::int64_t block, char* column, const bool* wanted,
+            sparse::Product::Holds holds) {
+    product.emit(tile, block, column, wanted, holds);
     if (non_finite) non_finite->spread(tile, block, column);
   }
 
   sparse::Product product;
   std::optional<sparse::NonFinite> non_finite;
   kernel::ProductKernel fused = nullptr;  // With its transpose.
+  Weighting weighting;
+  bool is_weighted = false;  // Its matrix holds the first of the two factors that it is fed.
 };
 
 /// The plan's products, and the operators that they multiply by. All calls are collective.

@@ -39,7 +39,7 @@ bool Replay::can_window(std::span<const plan::ArrayId> names, int replays) {
   bool echoes = false;
   for (const plan::ArrayId name : names) {
     const Instance* const array = worker_.instances.name(name).get();
-    if (!array->dense || array->region != binding.region()) return false;
+    if (!array->dense) return false;
     for (std::uint32_t i = 0; i < sweep_.operands.size(); ++i)
       if (arrays_[i] == array &&
           (sweep_.operands[i].access.array != name || binding.operand(i).fetches()))
@@ -51,6 +51,7 @@ bool Replay::can_window(std::span<const plan::ArrayId> names, int replays) {
     element_bytes += std::int64_t(format.element_bytes);
     slide_.windowed[name] = &*array->dense;
   }
+  slide_.anchor = slide_.windowed.begin()->second;
   slide_.cores = &cores_.emplace(sweep_, names, ghosts, echoes);
   const std::int64_t reach = cores_->reach().below[0] + cores_->reach().above[0];
   return std::ranges::all_of(binding.shares(), [&](const Binding::Share& share) {
@@ -67,7 +68,7 @@ bool Replay::can_log() const {
   });
   for_each_replayed_emit(sweep_, [&](plan::ProductId id) {
     const BoundProduct& bound = worker_.products.multiplied(id);
-    can &= bound.product.slots_to_keep(0) && !(bound.non_finite && bound.non_finite->spreads());
+    can &= bound.product.can_record() && !(bound.non_finite && bound.non_finite->spreads());
   });
   return can;
 }
@@ -104,7 +105,9 @@ const Slide* Replay::begin(const Binding& binding, std::span<Instance* const> ar
         !sweep_.stages[operand.stage].stores.empty())
       (operand.writes ? replayed_ : inputs_).push_back(arrays[i]);
   for_each_replayed_emit(sweep_, [&](plan::ProductId id) {
-    inputs_.push_back(worker_.instances.name(worker_.plan.products[id].matrix).get());
+    const plan::Product& product = worker_.plan.products[id];
+    inputs_.push_back(worker_.instances.name(product.matrix).get());
+    if (product.weights) inputs_.push_back(worker_.instances.name(product.weights->array).get());
   });
   if (!can_slide) return nullptr;
 
@@ -116,6 +119,7 @@ const Slide* Replay::begin(const Binding& binding, std::span<Instance* const> ar
   slide_.nesting = 0;
   if (dry_trips_ > 0) {
     slide_.cores = &*cores_;
+    slide_.anchor = &*replayed_.front()->dense;
     return &slide_;
   }
   return !sweep_.fleeting.empty() && can_window(sweep_.fleeting, 0) ? &slide_ : nullptr;
@@ -134,11 +138,9 @@ void Replay::end() {
   for_each_replayed_emit(sweep_, [&](plan::ProductId id) {
     DryTrip::Result& result = trip.results[id];
     result.product = &worker_.products.multiplied(id).product;
-    result.slots.resize(worker_.team.own_tiles().size());
-    for (int tile = 0; tile < std::ssize(result.slots); ++tile) {
-      const std::span<const char> slots = result.product->slots_to_keep(tile).value();
-      result.slots[tile].assign(slots.begin(), slots.end());
-    }
+    result.records.resize(worker_.team.own_tiles().size());
+    for (int tile = 0; tile < std::ssize(result.records); ++tile)
+      result.product->record(tile, result.records[tile]);
   });
 }
 
@@ -146,7 +148,8 @@ void Replay::catch_up(const std::function<void(const Binding&, const Slide&)>& r
   if (!std::exchange(may_lag_, false)) return;
   for (Instance* array : replayed_) worker_.instances.before_change(*array);
   if (dry_trips_ > 0)
-    replay(*binding_, {&*cores_, std::span(trips_).first(std::exchange(dry_trips_, 0))});
+    replay(*binding_, {&*cores_, &*replayed_.front()->dense,
+                       std::span(trips_).first(std::exchange(dry_trips_, 0))});
 }
 
 bool Replay::may_read(plan::ArrayId name) const {
@@ -159,7 +162,8 @@ bool Replay::may_change(plan::ArrayId name) const {
 
 bool Replay::can_lag_past(const plan::Sweep& other) const {
   if (other.band) return false;  // It may run later steps too.
-  if (&other == &sweep_) return true;
+  if (&other == &sweep_)
+    return worker_.frame.region(sweep_.region, sweep_.rank) == binding_->region();
   const auto is_harmless = [&](const plan::Action& action) {
     return match(
         action, [](const plan::Compute&) { return true; },

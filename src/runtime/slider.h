@@ -13,7 +13,7 @@ namespace tessel::runtime {
 struct DryTrip {
   struct Result {
     sparse::Product* product = nullptr;
-    std::vector<std::vector<char>> slots;  // By this worker's tiles.
+    std::vector<sparse::Product::Record> records;  // By this worker's tiles.
   };
   int nesting = 0;
   Buffer frame;
@@ -23,7 +23,8 @@ struct DryTrip {
 /// How a sweep is to be run this time.
 struct Slide {
   const Cores* cores = nullptr;
-  std::span<const DryTrip> replays;  // The oldest first.
+  const dense::Array* anchor = nullptr;  // One of those that it stores, which all lie alike.
+  std::span<const DryTrip> replays;      // The oldest first.
   /// The arrays whose cores it will not store, and the nesting of those.
   std::map<plan::ArrayId, const dense::Array*> windowed;
   int nesting = 0;
@@ -52,8 +53,8 @@ class Slider {
 
   void open_strip(const Slide& slide, const Binding& binding, const Binding::Share& share,
                   std::int64_t first, const Workspace& workspace);
-  void replay(const DryTrip& trip, Replayer& replayer, bool meets_memory,
-              const Binding::Share& share, std::int64_t layer, Workspace& workspace);
+  void replay(const DryTrip& trip, Replayer& replayer, bool is_first, const Binding::Share& share,
+              std::int64_t layer, Workspace& workspace);
 
   Worker& worker_;
   const plan::Sweep& sweep_;
@@ -65,6 +66,10 @@ class Slider {
   std::int64_t lead_ = 0;  // The layers by which each trip is replayed ahead of the next.
   bool is_open_ = false;
 };
+
+/// All that a stage runs on during the pass, if the arrays that it stores have these ghosts.
+dense::Box box_for(const plan::Skew& skew, const Margins& ghosts, const Binding& binding,
+                   const Binding::Share& share);
 
 /// Moves a block of `tile` ahead, within `box`. Those at the tile's edges stretch to the box's, so
 /// that together they cover it. Returns whether anything is left.

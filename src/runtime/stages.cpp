@@ -1,5 +1,6 @@
 #include "runtime/stages.h"
 
+#include <cstring>
 #include <utility>
 
 #include "base/errors.h"
@@ -11,6 +12,7 @@ namespace tessel::runtime {
 namespace {
 
 using dense::Box;
+using Holds = sparse::Product::Holds;
 
 /// Less work than this is done before other threads have woken.
 const std::int64_t kLeastForThreads = threshold<std::int64_t>(8192, 8);
@@ -37,6 +39,7 @@ void decline(const kernel::Context*, kernel::Taker*, std::int64_t) {}
 Stages::Stages(Worker& worker, const plan::Sweep& sweep) : worker_(worker), sweep_(sweep) {
   for (const plan::Stage& planned : sweep.stages) {
     Stage stage{.skew = planned.skew,
+                .number = std::uint32_t(stages_.size()),
                 .follows_blocks = planned.skew == plan::Skew{},
                 .when = planned.when,
                 .first_action = actions_.size(),
@@ -51,14 +54,17 @@ Stages::Stages(Worker& worker, const plan::Sweep& sweep) : worker_(worker), swee
     for (const plan::Operand& operand : sweep.operands) {
       if (!stage.skew.on_ghosts || !operand.writes || operand.stage != stages_.size()) continue;
       const plan::Array& array = worker.plan.arrays[operand.access.array];
-      std::ranges::copy(array.below, stage.below.begin());
-      std::ranges::copy(array.above, stage.above.begin());
+      std::ranges::copy(array.below, stage.ghosts.below.begin());
+      std::ranges::copy(array.above, stage.ghosts.above.begin());
     }
     if (stage.skew.on_ghosts) lead_ = stage.skew.ahead;
     stage.end_action = actions_.size();
     stage.end_lanes = in_lanes_.size();
     stages_.push_back(stage);
   }
+  joints_.resize(stages_.size());
+  for (std::uint32_t i = 0; i < stages_.size(); ++i)
+    if (const std::optional<plan::Joint>& joint = sweep.stages[i].joint) add_joint(i, *joint);
   if (!sweep.replayed.empty() || !sweep.fleeting.empty())
     for (std::size_t i = 0; i < worker.workspaces.size(); ++i)
       sliders_.push_back(std::make_unique<Slider>(worker, sweep));
@@ -82,6 +88,14 @@ void Stages::add(const plan::Action& planned, Stage& stage) {
   if (const auto* append = std::get_if<plan::Append>(&planned))
     appender_ = std::make_unique<Appender>(worker_, *append);
   if (!action.kernel && !std::holds_alternative<plan::Emit>(planned)) stage.in_any_order = false;
+}
+
+void Stages::add_joint(std::uint32_t first, const plan::Joint& planned) {
+  const Stage stage{
+      .number = first, .first_action = actions_.size(), .end_action = actions_.size() + 1};
+  actions_.push_back({.planned = actions_[stages_[first].first_action].planned,
+                      .kernel = worker_.kernels.block_kernel(planned.kernel)});
+  joints_[first] = {stage, planned.stages, stages_[first].skew.on_ghosts ? first + 1 : first};
 }
 
 std::size_t Stages::threads_for(const Binding& binding) const {
@@ -150,6 +164,11 @@ void Stages::begin(const Binding& binding) {
       if (stage.runs) in_lanes_[i].whole->begin(replicated);
     }
   }
+  for (std::optional<Joint>& joint : joints_)
+    if (joint)
+      joint->runs = !binding.expands() &&
+                    std::ranges::all_of(Pass(stages_).subspan(joint->stage.number, joint->count),
+                                        &Stage::runs);
   slab_states_.reserve(binding.slabs() * slab_state_bytes_);
   for (const Action& action : actions_) {
     if (action.whole) action.whole->begin(replicated);
@@ -210,6 +229,10 @@ void Stages::lay_out(Workspace& workspace, const Binding& binding) const {
     workspace.lanes.push_back(std::exchange(next, next + whole_lines(reduction.lanes_bytes)));
   for (std::uint32_t value_bytes : sweep_.columns)
     workspace.columns.push_back(std::exchange(next, next + room_for(value_bytes)));
+  for (const Action& action : actions_)
+    if (const auto* emit = std::get_if<plan::Emit>(action.planned); emit && emit->is_cleared)
+      std::memset(workspace.columns[emit->column.value], 0,
+                  sweep_.columns[emit->column] * binding.largest_block());
 }
 
 /// Stages with a `when` touch only their own block's elements, so they bind no order.
@@ -290,31 +313,19 @@ void Stages::run_on(const Box& box, Workspace& workspace, const Binding& binding
   run_actions(workspace, binding, stage, share.tile, 0, block);
 }
 
-Box Stages::box_for(const Stage& stage, const Binding& binding, const Binding::Share& share) {
-  Box box = share.blocks.box();
-  if (stage.skew.on_ghosts)
-    return intersection(grown(box, stage.below, stage.above), binding.region().box());
-  for (int d = 0; stage.skew.has_seam() && d < box.rank; ++d) {
-    const Box& tile = share.between_neighbours;
-    box.low[d] = std::max(box.low[d], tile.low[d] + stage.skew.seam_below[d]);
-    box.high[d] = std::min(box.high[d], tile.high[d] - stage.skew.seam_above[d]);
-  }
-  return box;
-}
-
 void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
                       const Binding::Share& share, std::int64_t slab,
                       const AfterBlock& after_block) const {
   workspace.boxes.resize(pass.size());
   for (std::size_t i = 0; i < pass.size(); ++i)
-    if (!pass[i].follows_blocks) workspace.boxes[i] = box_for(pass[i], binding, share);
+    workspace.boxes[i] = box_for(pass[i].skew, pass[i].ghosts, binding, share);
   open_lanes(workspace, pass);
   kernel::Block block{.operands = share.views,
                       .columns = workspace.columns.data(),
                       .lanes = workspace.lanes.data(),
                       .is_cached = binding.elements() <= kMostCached};
   kernel::Block moved = block;
-  const bool meets_memory = !slide_ || (slide_->nesting == 0 && slide_->replays.empty());
+  const bool meets_memory = !slide_ || slide_->replays.empty();
   const std::int64_t end = share.blocks.first_of_slab(slab + 1);
   for (std::int64_t number = share.blocks.first_of_slab(slab); number < end; ++number) {
     share.blocks.get_bounds(number, block.low, block.high);
@@ -326,6 +337,11 @@ void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
     }
     for (std::size_t i = 0; i < pass.size(); ++i) {
       if (!pass[i].runs) continue;
+      if (const std::optional<Joint>& joint = joints_[i];
+          joint && pass.size() > 1 && run_joint(workspace, binding, *joint, share, block, moved)) {
+        i += joint->count - 1;
+        continue;
+      }
       if (pass[i].follows_blocks)
         run_actions(workspace, binding, pass[i], share.tile, number, block);
       else if (skew_block(block, share.blocks.box(), pass[i].skew.ahead, workspace.boxes[i], moved))
@@ -337,6 +353,24 @@ void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
   close_lanes(workspace, pass, slab_states_.data() + (share.first_slab + slab) * slab_state_bytes_);
 }
 
+bool Stages::run_joint(Workspace& workspace, const Binding& binding, const Joint& joint,
+                       const Binding::Share& share, const kernel::Block& block,
+                       kernel::Block& moved) const {
+  const auto move = [&](std::uint32_t stage) {
+    return skew_block(block, share.blocks.box(), stages_[stage].skew.ahead, workspace.boxes[stage],
+                      moved);
+  };
+  if (!joint.runs || !move(joint.inner)) return false;
+  run_actions(workspace, binding, joint.stage, share.tile, 0, moved);
+  const Box done = bounds_of(moved, sweep_.rank);
+  for (const Stage& stage : Pass(stages_).subspan(joint.stage.number, joint.count))
+    if (stage.skew.on_ghosts && move(stage.number))
+      for_each_outside(bounds_of(moved, sweep_.rank), done, [&](const Box& ghosts) {
+        run_on(ghosts, workspace, binding, stage, share);
+      });
+  return true;
+}
+
 /// A tile's seams count as one more slab, after the others.
 void Stages::finish_seams(const Binding& binding, std::uint32_t number) {
   const Stage& stage = stages_[number];
@@ -344,7 +378,7 @@ void Stages::finish_seams(const Binding& binding, std::uint32_t number) {
   if (binding.tables().is_searching()) search_seams(binding, stage);
   Workspace& workspace = worker_.workspaces.front();
   for (const Binding::Share& share : binding.shares()) {
-    const Box done = box_for(stage, binding, share);
+    const Box done = box_for(stage.skew, stage.ghosts, binding, share);
     if (done == share.blocks.box()) continue;
     open_lanes(workspace, {&stage, 1});
     for_each_outside(share.blocks.box(), done,
@@ -400,11 +434,10 @@ void Stages::find_takers(Workspace& workspace, const Stage& stage, TileId tile,
 void Stages::run_actions(Workspace& workspace, const Binding& binding, const Stage& stage,
                          TileId tile, std::int64_t number, kernel::Block& block) const {
   if (trial_ != Trial::none) return try_actions(workspace, binding, stage, tile, number, block);
-  if (binding.expands()) binding.expand(workspace, tile, &stage - stages_.data(), block);
-  const auto stage_number = std::uint32_t(&stage - stages_.data());
+  if (binding.expands()) binding.expand(workspace, tile, stage.number, block);
   Windows* const windows =
       slide_ && !slide_->windowed.empty() ? &slider_of(workspace).windows() : nullptr;
-  if (windows) block.operands = windows->views_at(stage_number, block.low[0]);
+  if (windows) block.operands = windows->views_at(stage.number, block.low[0]);
   if (stage.takers > 0) find_takers(workspace, stage, tile, block);
   for (std::size_t i = stage.first_action; i < stage.end_action; ++i)
     if (actions_[i].feeder) actions_[i].feeder->clear(block);
@@ -412,7 +445,7 @@ void Stages::run_actions(Workspace& workspace, const Binding& binding, const Sta
     const Action& action = actions_[i];
     workspace.run(workspace.first_trap && workspace.first_trap.stage < std::int64_t(i), [&] {
       if (action.kernel && windows)
-        windows->run(action.kernel, workspace.context, stage_number, block,
+        windows->run(action.kernel, workspace.context, stage.number, block,
                      bounds_of(block, sweep_.rank));
       else if (action.kernel)
         binding.tables().form_of(action.kernel)(&workspace.context, &block);
@@ -454,7 +487,8 @@ void Stages::run_action(Workspace& workspace, const Action& action, TileId tile,
       [&](const plan::Emit& emit) {
         const char* const wanted = emit.wanted ? workspace.columns[emit.wanted->value] : nullptr;
         action.product->emit(own_tile, number, workspace.columns[emit.column.value],
-                             reinterpret_cast<const bool*>(wanted));
+                             reinterpret_cast<const bool*>(wanted),
+                             emit.is_cleared ? Holds::zeros : Holds::anything);
       });
 }
 

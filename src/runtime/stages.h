@@ -64,16 +64,24 @@ class Stages {
   };
   struct Stage {
     plan::Skew skew;
-    dense::Point below{}, above{};  // How far it runs on ghosts.
+    std::uint32_t number = 0;
+    Margins ghosts;  // How far it runs on them.
     bool follows_blocks = true, in_any_order = true;
     std::optional<plan::Slot> when;
     bool runs = true;  // This time.
     std::size_t first_action = 0, end_action = 0, first_lanes = 0, end_lanes = 0, takers = 0;
   };
+  /// A plan::Joint. It runs on the box of a stage that is not on ghosts.
+  struct Joint {
+    Stage stage;
+    std::uint32_t count = 0, inner = 0;
+    bool runs = false;  // This time.
+  };
   /// Stages that go through the blocks together.
   using Pass = std::span<const Stage>;
 
   void add(const plan::Action& planned, Stage& stage);
+  void add_joint(std::uint32_t first, const plan::Joint& planned);
   void begin(const Binding& binding);
   void begin_products(const Binding& binding);
   void lay_out(Workspace& workspace, const Binding& binding) const;
@@ -86,6 +94,10 @@ class Stages {
   void run_slab(Workspace& workspace, const Binding& binding, Pass pass,
                 const Binding::Share& share, std::int64_t slab,
                 const AfterBlock& after_block = {}) const;
+  /// Does the work of the joint's stages for one block. Returns false if they must do it apart.
+  bool run_joint(Workspace& workspace, const Binding& binding, const Joint& joint,
+                 const Binding::Share& share, const kernel::Block& block,
+                 kernel::Block& moved) const;
   void open_lanes(Workspace& workspace, Pass pass) const;
   void close_lanes(Workspace& workspace, Pass pass, char* states) const;
   void append_states(Pass pass, TileId tile, const char* states) const;
@@ -107,9 +119,6 @@ class Stages {
                    std::int64_t number, kernel::Block block) const;
   void divert_stores(Workspace& workspace, std::uint32_t stage, kernel::Block& block) const;
 
-  /// All that the stage runs on during the pass.
-  static dense::Box box_for(const Stage& stage, const Binding& binding,
-                            const Binding::Share& share);
   bool in_any_order(Pass pass) const;
   std::size_t threads_for(const Binding& binding) const;
   Slider& slider_of(const Workspace& workspace) const;
@@ -117,6 +126,7 @@ class Stages {
   Worker& worker_;
   const plan::Sweep& sweep_;
   std::vector<Stage> stages_;
+  std::vector<std::optional<Joint>> joints_;  // By their first stages.
   std::optional<plan::Offsets> lead_;  // How far ahead the stage on ghosts runs, if there is one.
   std::vector<Action> actions_;
   std::vector<InLanes> in_lanes_;

@@ -73,7 +73,7 @@ void Stages::search_seams(const Binding& binding, const Stage& stage) {
     open_lanes(workspace, {&stage, 1});
     for (const Binding::Share& share : binding.shares())
       for_each_outside(
-          share.blocks.box(), box_for(stage, binding, share),
+          share.blocks.box(), box_for(stage.skew, stage.ghosts, binding, share),
           [&](const dense::Box& seam) { run_on(seam, workspace, binding, stage, share); });
   });
   trial_ = Trial::none;

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "data/dense/border.h"
+
 namespace tessel::runtime {
 
 using dense::Box;
@@ -13,8 +15,8 @@ Box bounds_of(const kernel::Block& block, int rank) {
   return box;
 }
 
-void Windows::open(std::vector<Subject> subjects, TileId tile, const kernel::View* views,
-                   const Strip& strip, const Box& frame, std::int64_t planes) {
+void Windows::open(std::vector<Subject> subjects, const kernel::View* views, const Strip& strip,
+                   const Box& frame, std::int64_t planes) {
   constexpr std::int64_t kLine = 64;
   const int last = sweep_.rank - 1;
   // So no layer wraps round.
@@ -28,8 +30,8 @@ void Windows::open(std::vector<Subject> subjects, TileId tile, const kernel::Vie
   rings_.clear();
   memory_.resize(std::max(memory_.size(), subjects.size()));
   for (const Subject& subject : subjects) {
-    const dense::Tile& home = subject.array->tile(tile);
-    const dense::Format& format = subject.array->format();
+    const Home& home = subject.home;
+    const dense::Format& format = *subject.format;
     const Box held = format.stored_box(home.box);
     Ring ring{subject, home.patch, intersection(frame, held),
               home.patch.step[0] * home.patch.element_bytes};
@@ -40,16 +42,16 @@ void Windows::open(std::vector<Subject> subjects, TileId tile, const kernel::Vie
     const auto start = std::uintptr_t(home.patch.at(corner));
     ring.first_slot = std::uintptr_t(memory.data()) + start % kLine + (home.patch.origin - start);
     // The border beyond the rows' ends is the same in each plane, so it is brought only once.
-    const Box region = subject.array->region().box();
+    const Box& region = home.region;
     Box ends = ring.frame, rows = ring.frame;
     if (home.box.low[last] == region.low[last])
       rows.low[last] = std::max(rows.low[last], region.low[last]);
     if (home.box.high[last] == region.high[last])
       rows.high[last] = std::min(rows.high[last], region.high[last]);
-    if (subject.has_values) {
+    if (!subject.made) {
       ring.frame.low[last] = held.low[last];
       ring.frame.high[last] = held.high[last];
-    } else {
+    } else if (!subject.has_old_values || !dense::echoes(format.border)) {
       ring.frame = rows;
       ends.low[0] = rows.low[0] = first_plane_;
       ends.high[0] = rows.high[0] = first_plane_ + slots_;
@@ -64,6 +66,10 @@ void Windows::open(std::vector<Subject> subjects, TileId tile, const kernel::Vie
             {i, std::uint32_t(rings_.size()), operand.access.subscripts[0].offset.constant});
     rings_.push_back(ring);
   }
+  for (std::uint32_t stage = 0; stage < sweep_.stages.size(); ++stage)
+    if (const std::optional<plan::Joint>& joint = sweep_.stages[stage].joint)
+      for (std::uint32_t other = stage + 1; other < stage + joint->stages; ++other)
+        std::ranges::copy(shown_[other], std::back_inserter(shown_[stage]));
 }
 
 std::int64_t Windows::slot_of(std::int64_t plane) const {
@@ -90,9 +96,9 @@ void Windows::for_each_run(const Ring& ring, std::int64_t begin, std::int64_t en
 void Windows::bring(std::int64_t end) {
   for (const Ring& ring : rings_)
     for_each_run(ring, brought_, end, [&](const dense::Patch& window, const Box& run) {
-      if (ring.subject.has_values) return copy(ring.array, window, run);
-      for_each_outside(run, ring.subject.core,
-                       [&](const Box& shell) { copy(ring.array, window, shell); });
+      if (!ring.subject.made) return copy(ring.array, window, run);
+      for_each_outside(run, *ring.subject.made,
+                       [&](const Box& rest) { copy(ring.array, window, rest); });
     });
   brought_ = std::max(brought_, end);
 }
@@ -110,13 +116,13 @@ void Windows::store_shells(std::int64_t end) {
 const kernel::View* Windows::views_at(std::uint32_t stage, std::int64_t plane) {
   for (const auto& [operand, number, shift] : shown_[stage]) {
     const Ring& ring = rings_[number];
-    const std::uintptr_t moved = patch_at(ring, plane + shift).origin - ring.array.origin;
+    const bool is_old = sweep_.operands[operand].stage < ring.subject.stage;
+    const std::uintptr_t moved = is_old && is_first_trip_ && ring.subject.made
+                                     ? 0
+                                     : patch_at(ring, plane + shift).origin - ring.array.origin;
     kernel::View& view = views_[operand];
     view.origin = reinterpret_cast<char*>(std::uintptr_t(own_views_[operand].origin) + moved);
-    // What will be brought next lies about as far ahead of this plane as all that has been.
-    const std::int64_t ahead = std::max(brought_ - plane, thickness_) * ring.plane_bytes;
-    view.to_source =
-        ring.subject.has_values ? (ahead - std::int64_t(moved)) / ring.array.element_bytes : 0;
+    view.to_old = is_first_trip_ && ring.subject.has_old_values ? -std::int64_t(moved) : 0;
   }
   return views_.data();
 }

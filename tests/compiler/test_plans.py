@@ -81,7 +81,9 @@ def test_an_update_from_values_in_registers_is_not_put_off(tessel, first):
 
 
 def test_explain_tells_of_a_product_that_sends_two_factors(tessel):
-    assert "two factors travel" in tessel("explain", ROOT / "bench/tomography_textbook.tsl").stdout
+    textbook = ROOT / "bench/tomography_textbook.tsl"
+    assert "while `w` is steady, a copy of the matrix may hold it" in tessel("explain", textbook).stdout
+    assert "two factors travel" in tessel("explain", tessel.write(textbook.read_text().replace("* w[i] *", "* abs(w[i]) *"))).stdout
 
 
 def test_the_textbook_form_never_stores_q(tessel):

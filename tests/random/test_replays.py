@@ -14,6 +14,7 @@ from test_recovery import run_and_kill_a_worker
 
 # Several strips; one; blocks of several planes; of several rows; and of a part of a row.
 SHAPES = [(14, 150, 130), (23, 40, 70), (70, 9, 23), (90, 150), (31, 2500)]
+TERMS = ["A[i, c] * u[i]", "A[i, c] * w[i] * u[i]"]
 SEEDS = range(int(os.environ.get("TESSEL_REPLAYS", 16)))
 
 
@@ -29,6 +30,10 @@ class Pipeline:
         self.random = random.Random(seed)
         self.shape = SHAPES[seed % len(SHAPES)]
         self.has_product = seed % 3 == 0
+        self.swept = "Inner" if seed % 6 in (1, 4, 5) and seed > 3 else "Grid"
+        self.term = TERMS[seed // 6 % 2]
+        self.has_hub = seed % 2 == 1  # Its nonzeros lodge on other tiles.
+        self.rays = 900 if self.has_hub else 40
 
     def pick(self, *choices):
         return self.random.choice(choices)
@@ -44,7 +49,7 @@ class Pipeline:
         if self.has_product:
             return [
                 "[Grid] p = r + beta * p",
-                f"[c in Grid] r -= alpha * (sum[i in Rays](A[i, c] * u[i]) + {self.near('p')})",
+                f"[c in Grid] r -= alpha * (sum[i in Rays]({self.term}) + {self.near('p')})",
                 "[i in Rays] v = sum[c in Grid](A[i, c] * r[c])",
             ]
         temporary = [f"var q: dense [Grid] f64 border {self.pick(0, 2, 'wrap', 'reflect', 'clamp')}"]
@@ -70,16 +75,19 @@ class Pipeline:
         sums = self.random.sample(["r * r", "p * r", f"r * {self.near('r')}", f"x + {self.near('p')}"], self.pick(1, 2))
         return "\n".join([
             f"region Grid = [{', '.join(f'0..{n}' for n in self.shape)}]",
+            f"region Inner = [{', '.join(f'{1 + d}..{n - 3 + d}' for d, n in enumerate(self.shape))}]",
             f"var p, r: dense [Grid] f64 border {self.pick(0, 0.5, *['wrap', 'reflect'] * (not self.has_product))}",
             "var x, fixed: dense [Grid] f64 border 1",
-            *["region Rays = [0..?]", "input A: [Rays, Grid] f64", "var u, v: [Rays] f64 = 1"] * self.has_product,
+            # At low thresholds, a matrix that is foreseen to be so wide would be no operator.
+            *[f"region Rays = [0..sum[0..{self.rays}](1)]"] * self.has_product,
+            *["input A: [Rays, Grid] f64", "var u, v: [Rays] f64 = 1", "var w: dense [Rays] f64 = 0.7"] * self.has_product,
             "[c in Grid] { p = random(1, c); r = random(2, c); fixed = random(3, c) }",
             "var (alpha, beta, seen) = (0.1, 0.2, 0.0)",
             "iterate k in 0..11 {",
-            *self.stores(),
-            *["[Grid] x += alpha * p"] * self.pick(0, 1),
-            f"let total = {' + '.join(f'sum[Grid]({term})' for term in sums)}",
-            *["[Rays] u = sin(v)"] * self.has_product,
+            *[line.replace("[Grid", f"[{self.swept}") if line[0] == "[" else line for line in self.stores()],
+            *[f"[{self.swept}] x += alpha * p"] * self.pick(0, 1),
+            f"let total = {' + '.join(f'sum[{self.swept}]({term})' for term in sums)}",
+            *["[Rays] u = sin(v)", "if k == 5 { [Rays] w = cos(v) }"] * self.has_product,
             "(alpha, beta) = (0.1 + 0.05 * sin(total), 0.3 * cos(total))",
             *[self.bystander() for _ in range(self.pick(0, 0, 1, 2))],
             "}",
@@ -94,29 +102,43 @@ def outcome(tessel, program, *options):
     return printed, {path.stem: np.load(path).tobytes() for path in folder.glob("*.npy")}
 
 
+def check_each_depth(tessel, program, *options):
+    assert "for the next to compute again" in tessel("explain", program).stdout
+    meant = outcome(tessel, program, *options, "--no-fusion")
+    for depth in "2", "3":
+        tessel.environment["TESSEL_REPLAY"] = depth
+        assert outcome(tessel, program, *options) == meant, depth
+
+
 @pytest.mark.parametrize("seed", SEEDS)
-def test_no_bit_depends_on_the_depth(tessel, monkeypatch, seed):
+def test_no_bit_depends_on_the_depth(tessel, seed):
     pipeline = Pipeline(seed)
     program, tiles = tessel.write(pipeline.text()), pipeline.pick(1, 2, 4, 6)
     cells, picks = int(np.prod(pipeline.shape)), np.random.default_rng(seed)
-    places = picks.integers(40, size=cells // 8), picks.integers(cells, size=cells // 8)
-    scipy.sparse.save_npz(tessel.directory / "A.npz", scipy.sparse.csr_matrix((picks.random(cells // 8), places), (40, cells)))
+    rays, entries = pipeline.rays, 1800 if pipeline.has_hub else cells // 8
+    places = picks.integers(rays, size=entries), picks.integers(cells, size=entries)
+    if pipeline.has_hub:
+        places[0][:rays], places[1][:rays] = np.arange(rays), np.ravel_multi_index([n // 4 for n in pipeline.shape], pipeline.shape)
+    scipy.sparse.save_npz(tessel.directory / "A.npz", scipy.sparse.csr_matrix((picks.random(entries), places), (rays, cells)))
+    if pipeline.has_product:
+        assert "an operator" in tessel("explain", program, "--input", ".", "--tiles", tiles, "-n", 1).stdout
     meant = outcome(tessel, program, "--tiles", tiles, "-n", 1, "--no-fusion")
     apart = ["-n", 2, "--simulate-machines", 2, "--checkpoint", "off"] if tiles > 1 else ["-n", 1]
     for depth, options in [(1, ["-n", 1]), (2, ["-n", min(tiles, 3)]), (3, ["-n", 1]), (pipeline.pick(2, 3), apart)]:
-        monkeypatch.setenv("TESSEL_REPLAY", str(depth))
+        tessel.environment["TESSEL_REPLAY"] = str(depth)
         assert outcome(tessel, program, "--tiles", tiles, *options) == meant, (depth, options)
 
 
 def test_many_of_those_loops_have_windows_and_replays(tessel):
     texts = [tessel("explain", tessel.write(Pipeline(seed).text())).stdout for seed in SEEDS]
     assert sum("for the next to compute again" in text for text in texts) >= len(texts) / 2
+    assert sum("for the next to compute again" in text and "over Inner" in text for text in texts) >= len(texts) / 8
     assert sum("in a window" in text for text in texts) >= len(texts) / 8
 
 
 @pytest.mark.parametrize("depth", [2, 3])
-def test_a_save_holds_what_dry_trips_have_left_unstored(tessel, monkeypatch, depth):
-    monkeypatch.setenv("TESSEL_REPLAY", str(depth))
+def test_a_save_holds_what_dry_trips_have_left_unstored(tessel, depth):
+    tessel.environment["TESSEL_REPLAY"] = str(depth)
     program = tessel.write("""
         param trips: int
         region Grid = [0..23, 0..40, 0..70]
@@ -154,3 +176,51 @@ def test_a_window_has_a_shell_where_another_arrays_border_makes_seams(tessel):
     assert "`q` passes between stages" in tessel("explain", program).stdout
     options = ["-n", 1, "--tiles", 4]
     assert outcome(tessel, program, *options) == outcome(tessel, program, *options, "--no-fusion")
+
+
+def test_a_dry_trip_is_replayed_on_its_own_region(tessel):
+    program = tessel.write("""
+        region Grid = [0..60, 0..70]
+        var p, r: dense [Grid] f64 border 0
+        [c in Grid] r = random(0, c)
+        iterate k in 0..9 {
+          region Inner = [k div 2..60 - k div 4, 1..69]
+          [Inner] p = 0.5 * p + r@(1, 0)
+          [Inner] r -= 0.1 * p@(0, -1)
+        }
+        output p, r""")
+    check_each_depth(tessel, program, "-n", 4)
+
+
+def test_a_dry_trip_keeps_what_lodged_nonzeros_add(tessel):
+    rays, shape = 3000, (40, 30, 70)
+    hub, picks = np.ravel_multi_index((9, 7, 20), shape), np.random.default_rng(0)
+    places = np.tile(np.arange(rays), 2), np.append(np.full(rays, hub), picks.integers(np.prod(shape), size=rays))
+    scipy.sparse.save_npz(tessel.directory / "A.npz", scipy.sparse.csr_matrix((picks.random(2 * rays), places), (rays, np.prod(shape))))
+    program = tessel.write("""
+        region Grid = [0..40, 0..30, 0..70]
+        region Rays = [0..sum[0..3000](1)]
+        input A: [Rays, Grid] f64
+        var p, r: dense [Grid] f64 border 0
+        var u: dense [Rays] f64 = 1
+        iterate k in 0..7 {
+          p = r + 0.3 * p
+          [c in Grid] r -= 0.1 * (sum[i in Rays](A[i, c] * u[i]) + p@(1, 0, 0))
+          [i in Rays] u = sin(sum[c in Grid](A[i, c] * r[c]))
+        }
+        output p, r""")
+    assert "with no further exchange" in tessel("explain", program, "--input", ".", "-n", 4).stdout
+    check_each_depth(tessel, program, "-n", 4)
+
+
+def test_old_values_in_a_window_have_their_border(tessel):
+    program = tessel.write("""
+        region Grid = [0..40, 0..300]
+        var p, r: dense [Grid] f64 border wrap
+        [c in Grid] r = random(0, c)
+        iterate k in 0..7 {
+          p = 0.5 * p + r@(0, 1) - r@(0, -1)
+          r -= 0.1 * p@(1, 0)
+        }
+        output p, r""")
+    check_each_depth(tessel, program, "-n", 1)

@@ -78,8 +78,8 @@ struct View {
   char* origin;
   int64_t step[kMaxRank];
   int64_t array_step[kMaxRank];  // To the next element along each of the array's own dimensions.
-  /// If it shows a window (runtime/windows.h): the elements to what is worth prefetching.
-  int64_t to_source = 0;
+  /// If it shows a window (runtime/windows.h): the bytes from there to the array's old values.
+  int64_t to_old = 0;
 };
 
 /// A reduction that takes its elements one by one, from columns that are still being filled. Its

@@ -89,6 +89,12 @@ class Reduce {
   void totals(int tile, std::size_t count, char* totals) const;
   /// How many elements all the totals of a tile are combined from, each time they are asked for.
   std::int64_t terms(int tile) const { return schedule_ ? schedule_->tiles[tile].terms : 0; }
+  /// Whether any total of the block may be other than the identity.
+  bool reaches(int tile, std::size_t block) const {
+    if (!schedule_) return true;
+    const std::vector<Index>& counts = schedule_->tiles[tile].reached_in_block;
+    return block < counts.size() && counts[block] > 0;
+  }
   /// With Totals::of_reached_roots, which those are.
   std::span<const Index> reached(int tile) const { return schedule_->tiles[tile].reached; }
 

@@ -101,6 +101,11 @@ class Speller {
     return fmt::format("a{0}[x * step{0} + {1}]", operand, distance);
   }
 
+  std::string old_address(const Expr& element) {
+    const bool is_renewed = operands_.list()[operands_.find(element).operand].renews;
+    return (is_renewed ? "old_" : "") + address(element);
+  }
+
   std::string address(plan::ColumnId column) {
     text_.columns.insert(column.value);
     return fmt::format("c{}[x]", column.value);
@@ -133,9 +138,9 @@ class Speller {
   std::string spell(const loops::Load& load) {
     if (load.element.type == Type::boolean())
       return fmt::format(
-          "tk::flag_at({}, {})", address(load.element),
+          "tk::flag_at({}, {})", old_address(load.element),
           operands_.known_step(operands_.find(load.element).operand) == 1 ? "lane" : "-1");
-    if (!is_table(load.element)) return address(load.element);
+    if (!is_table(load.element)) return old_address(load.element);
     return fmt::format(
         writer_.is_searching
             ? fmt::runtime("tk::table(&{0}, view{1}, context->search->fetchers[{1}])")

@@ -195,6 +195,10 @@ class NestWriter {
       }
       code += row_of(writer_, operands_, region_, i);
     }
+    for (std::uint32_t i : nest_.operands)
+      if (operands_.list()[i].renews)
+        code += fmt::format("auto* const old_a{0} = ({1}*)((char*)a{0} + view{0}.to_old);\n", i,
+                            element_type(i));
     return code;
   }
 
@@ -231,7 +235,8 @@ class NestWriter {
   /// The lead reads its arrays unshifted. A wrong distance would only waste the prefetch.
   std::string elements_to_lead(std::uint32_t operand) const {
     const std::vector<plan::Subscript>& subscripts = operands_.list()[operand].access.subscripts;
-    std::string sum = fmt::format("view{}.to_source", operand);
+    std::string sum =
+        fmt::format("view{}.to_old / int64_t(sizeof({}))", operand, element_type(operand));
     for (int d = 0; d <= last_ && d < std::ssize(subscripts); ++d)
       sum += fmt::format(" + (block->to_lead[{0}] - int64_t({1})) * view{2}.step[{0}]", d,
                          int(subscripts[d].offset.constant), operand);
@@ -245,7 +250,8 @@ class NestWriter {
     for (std::uint32_t i : streams())
       code += operands_.follows_lead(i)
                   ? fmt::format("tk::prefetch<{0}>(a{1} + start + to_lead{1});\n", count, i)
-                  : fmt::format("tk::prefetch_ahead<{}>(a{} + start);\n", count, i);
+                  : fmt::format("tk::prefetch_ahead<{}>({}a{} + start);\n", count,
+                                operands_.list()[i].renews ? "old_" : "", i);
     return code;
   }
 
@@ -268,6 +274,11 @@ class NestWriter {
         copies +=
             fmt::format("tk::PaddedRow<{0}, {1}> row{2}(a{2});\n", element_type(i), *short_row_, i);
         pointers += fmt::format("auto* const a{0} = row{0}.elements();\n", i);
+        if (operands_.list()[i].renews) {
+          copies += fmt::format("tk::PaddedRow<{0}, {1}> old_row{2}(old_a{2});\n", element_type(i),
+                                *short_row_, i);
+          pointers += fmt::format("auto* const old_a{0} = old_row{0}.elements();\n", i);
+        }
         if (is_stored) stores += fmt::format("row{}.store();\n", i);
       }
       return fmt::format("{}{{\nconstexpr int64_t length = tk::padded_length({});\n{}{}}}\n{}",

@@ -29,9 +29,23 @@ Operands::Operands(Writer& writer, const Region& region, std::span<const Task> t
     return use.writes || access(use.element).subscripts.back().offset.constant == 0;
   });
   for (Use& use : uses_) assign(use);
+  for (const ArrayId array : sweep.replayed) {
+    const bool is_masked = std::ranges::any_of(tasks, [&](const Task& task) {
+      return task.mask && target_of(task) && array_of(*target_of(task)) == array;
+    });
+    for (const Use& use : uses_)
+      if (use.writes && array_of(use.element) == array)
+        operands_[use.reference.operand].renews = !is_masked && is_small(use.element.type);
+  }
   for (const Task& task : tasks)
     for (const Expr* value : values_of(task))
       walk(*value, [&](const Expr& part) { note_picks(part); });
+}
+
+Operands::Operands(std::span<const Operands> stages) : Operands(stages.front()) {
+  for (const Operands& stage : stages.subspan(1))
+    std::ranges::copy(stage.uses_, std::back_inserter(uses_));
+  std::ranges::stable_partition(uses_, &Use::writes);
 }
 
 void Operands::note_picks(const Expr& look_up) {

@@ -16,6 +16,9 @@ class Operands {
  public:
   Operands(Writer& writer, const Region& region, std::span<const Task> tasks, plan::Sweep& sweep);
 
+  /// Those of the stages of a plan::Joint. An element is stored through the operand that writes it.
+  explicit Operands(std::span<const Operands> stages);
+
   struct Reference {
     std::uint32_t operand = 0;
     std::int64_t distance = 0;  // From the operand's own element, along the last dimension.

@@ -31,7 +31,7 @@ class ProductWriter {
   explicit ProductWriter(Writer& writer) : writer_(writer), program_(writer.program) {}
 
   /// `parts` is as `parts_in_place` gives it.
-  plan::Product write(const Product& product, std::size_t parts) {
+  plan::Product write(const Product& product, std::size_t parts, std::optional<ArrayId> weights) {
     plan::Product out = product.info;
     const tree::Reduction& reduction = declaration(product);
     const Type& state = writer_.type_of(reduction.state);
@@ -45,12 +45,20 @@ class ProductWriter {
     if (parts > 0)
       out.across_in_place =
           kernel(steps + fmt::format("tk::multiply_in_place<{}>(steps, *block);\n", parts));
+    if (weights) {
+      const std::string plain = set_up(product) + steps_of(product, "steps", Term::of_weighted);
+      out.weights = {
+          *weights, kernel(plain + "tk::multiply_panels<tk::Direction::along>(steps, *block);\n"),
+          kernel(plain + "tk::multiply_panels<tk::Direction::across>(steps, *block);\n")};
+    }
     if (out.fusion) out.fusion->kernel = kernel(fused(product));
     if (out.inspected) add_checks(out);
     return out;
   }
 
  private:
+  enum class Term { as_written, of_weighted };  // See plan::Product::Weights.
+
   /// The loops take long to compile, so products that compute alike share them.
   plan::KernelId kernel(const std::string& body) {
     const auto [known, is_new] = kernels_.try_emplace(body);
@@ -85,7 +93,7 @@ class ProductWriter {
            total_type(program_.source, declaration(product)).kind == Type::Kind::f64;
   }
 
-  std::string steps_of(const Product& product, const char* name) {
+  std::string steps_of(const Product& product, const char* name, Term term = Term::as_written) {
     const auto value = [&](Expr expr) {
       const std::map<VariableId, std::string> locals{
           {product.entry, "a"}, {product.element, "x.at[l]"}, {product.scale, "scales[at].at[l]"}};
@@ -102,6 +110,8 @@ class ProductWriter {
     const std::string mask = product.mask ? value(*product.mask) : "true";
     std::string inputs;
     for (const Expr& input : product.inputs) inputs += ", " + value(input);
+    const bool is_weighted = term == Term::of_weighted;
+    if (is_weighted) inputs = ", tk::multiply(a, x.at[l])";
     return fmt::format(
         "const auto {7} = [&] {{\nusing Value = {0};\nusing Vector = {1};\nusing State = {2};\n"
         "const auto* const scales = (const {3}*)block->operands[0];\n"
@@ -111,12 +121,12 @@ class ProductWriter {
         "[&, scales](State& s, Value a, const Vector& x, size_t at) {{ {6}}});\n"
         "}}();\n",
         writer_.type(writer_.type_of(product.entry)),
-        in_lanes(product, writer_.type_of(product.element)),
+        in_lanes(product, is_weighted ? Type::real() : writer_.type_of(product.element)),
         in_lanes(product, writer_.type_of(declaration(product).state)),
         in_lanes(product, writer_.type_of(product.scale)), for_each_lane(lanes, step("identity")),
         for_each_lane(lanes, step("combine", ", right.at[l]")),
         for_each_lane(lanes, "if (" + mask + ") " + step("accumulate", inputs)), name,
-        multiplies_doubles(product) ? "products_of_doubles" : "any");
+        is_weighted || multiplies_doubles(product) ? "products_of_doubles" : "any");
   }
 
   /// `between` goes from a row's state to the element that the transpose is fed.
@@ -185,7 +195,8 @@ void write_products(Writer& writer) {
   ProductWriter products(writer);
   std::map<ProductId, std::size_t> parts = parts_in_place(writer.program);
   for (const ProductId id : writer.program.products.ids())
-    writer.plan.products.add(products.write(writer.program.products[id], parts[id]));
+    writer.plan.products.add(products.write(writer.program.products[id], parts[id],
+                                            loops::weights_of(writer.program, id)));
 }
 
 }  // namespace tessel::emit

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/emit/joints.h"
 #include "compiler/emit/line_loops.h"
 #include "compiler/emit/loop_nest.h"
 #include "compiler/emit/search.h"
@@ -47,12 +48,14 @@ std::vector<plan::Action> write_stores(Writer& writer, const Sweep& sweep,
 }
 
 void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
-  const loops::Pipeline pipeline = loops::pipeline_for(writer.program, sweep);
+  loops::Pipeline pipeline = loops::pipeline_for(writer.program, sweep);
+  for (loops::Stage& stage : pipeline.stages) loops::clear_results(writer.program, pipeline, stage);
   IdVector<plan::ColumnId, Type> columns = pipeline.columns;
+  std::vector<Operands> all_operands;
 
   auto stage = pipeline.stages.begin();
   for (const std::span<const Task> tasks : stages_of(sweep)) {
-    const Operands operands(writer, sweep.region, tasks, out);
+    const Operands& operands = all_operands.emplace_back(writer, sweep.region, tasks, out);
     plan::Stage written{skew_of(sweep, tasks.front()), {}, stage->in_lanes};
     if (const auto when = tasks.front().when) written.when = writer.slot(*when);
     const auto add_kernel = [&](const loops::Nest& nest) {
@@ -78,6 +81,7 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
     written.stores = write_stores(writer, sweep, tasks, operands, columns);
     out.stages.push_back(std::move(written));
   }
+  write_joints(writer, sweep, all_operands, out);
   for (const Type& column : columns) out.columns.add(size_of(column));
   for (const plan::Stage& written : out.stages)
     for (const plan::Action& action : written.actions)

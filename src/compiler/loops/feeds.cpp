@@ -33,4 +33,33 @@ bool is_fed_in_place(const Program& program, const Region& region, std::span<con
          std::ranges::all_of(parts_of(feed), lies_in_array);
 }
 
+std::optional<ArrayId> weights_of(const Program& program, ProductId id) {
+  const Product& product = program.products[id];
+  const Type real = Type::real();
+  if (product.info.factors != 2 || product.info.lanes != 1 ||
+      program.source.variables[product.entry].type != real ||
+      program.source.variables[product.element].type != Type::tuple({real, real}))
+    return std::nullopt;
+  // Lowering lists the factors in the order in which they are multiplied.
+  std::vector<std::optional<ArrayId>> found;
+  for_each_statement(program, [&](const Statement& statement) {
+    const auto* sweep = statement.as<Sweep>();
+    for (const Task& task : sweep ? std::span(sweep->tasks) : std::span<const Task>()) {
+      const auto* feed = std::get_if<Feed>(&task.work);
+      if (!feed || feed->product != id) continue;
+      std::optional<ArrayId>& weights = found.emplace_back();
+      if (feed->value.op != Op::make_tuple) continue;
+      const Expr& first = feed->value.operands[0];
+      const auto stores_first = [&](const Task& other) {
+        return target_of(other) && target_of(other)->id == first.id;
+      };
+      if (first.op == Op::element && !is_table(first) && !program.arrays[array_of(first)].product &&
+          is_aligned(program, first, sweep->region) &&
+          std::ranges::none_of(sweep->tasks, stores_first))
+        weights = array_of(first);
+    }
+  });
+  return found.size() == 1 ? found[0] : std::nullopt;
+}
+
 }  // namespace tessel::loops

@@ -15,4 +15,7 @@ std::vector<ir::Expr> parts_of(const ir::Feed& feed);
 bool is_fed_in_place(const ir::Program& program, const ir::Region& region,
                      std::span<const ir::Task> stage, const ir::Feed& feed);
 
+/// If the product's terms are (A * w) * x, all in f64, and w is an array as it stands: that array.
+std::optional<ir::ArrayId> weights_of(const ir::Program& program, ir::ProductId product);
+
 }  // namespace tessel::loops

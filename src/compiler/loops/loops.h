@@ -49,6 +49,10 @@ void find_interior(const ir::Program& program, const ir::Region& region, Nest& n
 void take_keys_in_loop(const ir::Program& program, const ir::Region& region, Pipeline& pipeline,
                        Stage& stage);
 
+/// Lets the stage's kernel clear each column of a product's sums as it reads it, which spares the
+/// product a pass of its own over the column.
+void clear_results(const ir::Program& program, const Pipeline& pipeline, Stage& stage);
+
 /// Stops the process if the pass has taken an operation that needs a guard out of a mask or a
 /// condition.
 void verify_guards(const ir::Program& program, const Nest& before, std::span<const Nest> after,

@@ -3,6 +3,7 @@
 
 #include "compiler/ir/affine.h"
 #include "compiler/ir/expressions.h"
+#include "compiler/ir/large_tables.h"
 #include "compiler/ir/liveness.h"
 #include "compiler/ir/walk.h"
 #include "compiler/passes/passes.h"
@@ -35,8 +36,8 @@ class Planner {
     for (const Task& task : sweep_.tasks) {
       for (const Expr* read : elements_read(task)) named.insert(array_of(*read));
       const std::optional<ArrayId> array = kept_by(task);
-      if (array && named.insert(*array).second && !live.contains(*array) &&
-          overwritten_by(program_, task, sweep_.region) && suits_window(*array))
+      if (array && named.insert(*array).second && !live.contains(*array) && !task.mask &&
+          suits_window(*array))
         sweep_.fleeting.insert(*array);
     }
   }
@@ -47,6 +48,9 @@ class Planner {
     Effects stores;
     for (const Task& task : sweep_.tasks) {
       if (const auto array = kept_by(task)) (task.when ? deferred : stored).insert(*array);
+      // Whether a table is searched, which rules out a slide, may change from trip to trip.
+      const auto is_searched = [&](const Expr* read) { return may_be_searched(program_, *read); };
+      if (of_kernel(task).can_fail || std::ranges::any_of(elements_read(task), is_searched)) return;
       if (task.when || !target_of(task)) continue;
       if (!can_repeat(task, loop)) return;
       stores.merge(analysis_.of(task, sweep_.region));
@@ -74,17 +78,37 @@ class Planner {
     std::set<std::uint32_t> stages;
     for (const Task& task : sweep_.tasks) {
       if (const Expr* target = target_of(task); target && array_of(*target) == id) {
-        if (task.when || !is_aligned(program_, *target, sweep_.region)) return false;
+        if (task.when ||
+            !(task.mask ? is_aligned(program_, *target, sweep_.region) : is_unshifted(*target)))
+          return false;
         stages.insert(task.stage);
       }
     }
     return stages.size() == 1 && std::ranges::all_of(sweep_.tasks, [&](const Task& task) {
              return std::ranges::all_of(elements_read(task), [&](const Expr* read) {
                return array_of(*read) != id ||
-                      (stages.contains(task.stage) ? is_aligned(program_, *read, sweep_.region)
-                                                   : is_near(*read));
+                      (stages.contains(task.stage) ? is_unshifted(*read) : is_near(*read));
              });
            });
+  }
+
+  /// The array may be larger than the sweep's region.
+  bool is_unshifted(const Expr& element) const {
+    const int rank = sweep_.region.rank();
+    return !is_table(element) &&
+           shift_of(program_, element, rank) == std::vector<std::int64_t>(rank) &&
+           std::ranges::all_of(program_.arrays[array_of(element)].region.axes, &Axis::unit_stride);
+  }
+
+  /// What its kernel does. An element outside its array is refused before any kernel runs.
+  Effects of_kernel(const Task& task) {
+    Effects effects;
+    for (const Expr* value : values_of(task)) effects.merge(analysis_.of(*value));
+    if (const auto* fold = std::get_if<Fold>(&task.work))
+      effects.merge(analysis_.of(program_.reductions[fold->reduction].declaration));
+    if (const auto* group = std::get_if<Group>(&task.work))
+      effects.merge(analysis_.of(program_.reductions[group->reduction].declaration));
+    return effects;
   }
 
   bool is_near(const Expr& read) const {
@@ -100,12 +124,14 @@ class Planner {
         return loop.variables.written.contains(variable) || is_tunable(variable);
       });
     };
-    const Effects effects = analysis_.of(task, sweep_.region);
+    const Effects effects = of_kernel(task);
     return !effects.needs_guard() && !effects.calls_extern &&
            std::ranges::all_of(elements_read(task), [&](const Expr* read) {
              const auto product = program_.arrays[array_of(*read)].product;
-             return product ? is_steady(analysis_.of(program_.products[*product], false))
-                            : is_near(*read);
+             if (!product) return is_near(*read);
+             // Scales are made afresh for each product.
+             return !program_.products[*product].info.scales &&
+                    is_steady(analysis_.of(program_.products[*product], false));
            });
   }
 
@@ -139,9 +165,7 @@ void plan_replays(const Program& program, Statement& loop) {
   add_usual(loop.as<Repeat>()->body, usual);
   for (Statement* statement : usual) {
     auto* sweep = statement->as<Sweep>();
-    if (sweep == nullptr || !Planner(program, *sweep).has_layers() ||
-        analysis.of(*statement).can_fail)
-      continue;
+    if (sweep == nullptr || !Planner(program, *sweep).has_layers()) continue;
     Effects rest;
     for (const Statement* other : usual)
       if (other != statement && !other->as<StartHalo>() && !other->as<Iteration>())

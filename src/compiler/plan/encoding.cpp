@@ -34,7 +34,7 @@ TESSEL_MEMBERS(Integer, constant, slot)
 TESSEL_MEMBERS(Subscript, offset, factors)
 TESSEL_MEMBERS(Access, array, subscripts)
 TESSEL_MEMBERS(Operand, access, reads, writes, before, after, guarded, span, anywhere, stage,
-               packed, name, is_snapshot, picked_by)
+               packed, name, is_snapshot, picked_by, renews)
 TESSEL_MEMBERS(Compute, kernel)
 TESSEL_MEMBERS(Accumulate, reduction, inputs)
 TESSEL_MEMBERS(Group, reduction, inputs, target, key)
@@ -43,9 +43,10 @@ TESSEL_MEMBERS(Lines, reduction, target, kept, reduced, element_bytes, fold, sca
 TESSEL_MEMBERS(Feed, product, column, operands, doubt)
 TESSEL_MEMBERS(Support, kind, parts, number)
 TESSEL_MEMBERS(Append, array, values, positions, adds, replaces, if_few, support)
-TESSEL_MEMBERS(Emit, product, column, wanted)
+TESSEL_MEMBERS(Emit, product, column, wanted, is_cleared)
 TESSEL_MEMBERS(Skew, ahead, on_ghosts, seam_below, seam_above, at_edges)
-TESSEL_MEMBERS(Stage, skew, actions, in_lanes, when, stores)
+TESSEL_MEMBERS(Joint, stages, kernel)
+TESSEL_MEMBERS(Stage, skew, actions, in_lanes, when, stores, joint)
 TESSEL_MEMBERS(Listed, dimension, indices)
 TESSEL_MEMBERS(Rows::Dimension, follows, least_shift, most_shift, bounds, picked_by, is_walked)
 TESSEL_MEMBERS(LegOf<Slot>, first, end, downward)
@@ -67,8 +68,9 @@ TESSEL_MEMBERS(Strand, offset, parts, part)
 TESSEL_MEMBERS(Reduction, name, commutative, state_bytes, result_bytes, input_bytes, lanes_bytes,
                strands, at_owners, exact, only_counts, result_is_state, can_fail, result, span)
 TESSEL_MEMBERS(Product::Fusion, back, operands, kernel)
+TESSEL_MEMBERS(Product::Weights, array, along, across)
 TESSEL_MEMBERS(Product, matrix, transposed, reduction, lanes, vector_bytes, along, across,
-               across_in_place, scales, sums_doubles, fusion, inspected, factors, repeats,
+               across_in_place, scales, sums_doubles, fusion, weights, inspected, factors, repeats,
                meets_zeros, first_trip, span)
 TESSEL_MEMBERS(Check::Value, at, type, format)
 TESSEL_MEMBERS(Check, message, has_bounds, span, values)

@@ -119,6 +119,14 @@ struct Product {
   };
   std::optional<Fusion> fusion;
 
+  /// In A * w * x, if w is an array. While that stays as it is, the runtime may multiply a copy of
+  /// the matrix by it. These kernels are for that copy, and their vector is x alone.
+  struct Weights {
+    ArrayId array;
+    KernelId along, across;
+  };
+  std::optional<Weights> weights;
+
   /// If nothing has tested its hazards, the type of the numbers in x, which it inspects itself.
   std::optional<Type> inspected;
   int factors = 1;       // How many of those an element of x has in each lane: two for A * w * u.

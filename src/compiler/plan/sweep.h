@@ -82,6 +82,9 @@ struct Operand {
   /// row-major positions in them, or -1 for a constant border. Only those rows are fetched. In
   /// place of each position, the kernel sees how many elements its row lies from the view's origin.
   std::vector<std::uint32_t> picked_by;
+  /// Its array is replayed, and is stored at every index. The kernel reads the old values at
+  /// kernel::View::to_old, so they need not be copied into a window.
+  bool renews = false;
 };
 
 /// Runs a kernel::BlockKernel.
@@ -142,6 +145,7 @@ struct Emit {
   ProductId product;
   ColumnId column;
   std::optional<ColumnId> wanted;  // Of bools. Where one is false, any result will do.
+  bool is_cleared = false;         // The stage's kernel leaves the column full of zeros.
 };
 
 /// Stores a column in an array, which is stored sparsely from then on. Of colliding stores the last
@@ -180,6 +184,13 @@ struct Skew {
   bool operator==(const Skew&) const = default;
 };
 
+/// One kernel that does the work of several stages, on the trips when they all run. Each has just a
+/// kernel that cannot fail. They are equally far ahead, and meet only at their own index.
+struct Joint {
+  std::uint32_t stages = 0;
+  KernelId kernel;
+};
+
 struct Stage {
   Skew skew;
   std::vector<Action> actions;
@@ -188,6 +199,7 @@ struct Stage {
   /// read and write at their own index.
   std::optional<Slot> when;
   std::vector<Action> stores;  // If the sweep may be replayed: what makes just its stores.
+  std::optional<Joint> joint;  // Of this stage and the next few.
 };
 
 /// One of a sweep's dimensions counts the entries of a ListPattern, which has these `indices`. An

@@ -243,6 +243,25 @@ Panels::Panels(const Nonzeros& nonzeros, const PanelDraft& draft)
   counts_.bytes = structure_bytes_ + (values - values_.data()) + panels_.size() * sizeof(Panel);
 }
 
+Panels Panels::times(const double* factors, By index) const {
+  Panels copy;
+  copy.element_bytes_ = element_bytes_;
+  copy.strips_ = strips_;
+  copy.panels_ = panels_;
+  copy.counts_ = counts_;
+  copy.values_bytes_ = counts_.nonzeros() * sizeof(double);
+  copy.values_ = Buffer(copy.values_bytes_, Contents::anything);
+  auto* next = reinterpret_cast<double*>(copy.values_.data());
+  const Visitor multiply = [&](std::uint32_t major, std::uint32_t minor, const char* value) {
+    *next++ = *reinterpret_cast<const double*>(value) * factors[index == By::major ? major : minor];
+  };
+  for (std::size_t p = 0; p < panels_.size(); ++p) {
+    copy.panels_[p].values = reinterpret_cast<const char*>(next);
+    for_each(all().subspan(p, 1), multiply);
+  }
+  return copy;
+}
+
 void Panels::serialize(Flat& flat) const {
   flat(element_bytes_, strips_, counts_, structure_bytes_, values_bytes_, panels_.size());
   for (Panel panel : panels_) {

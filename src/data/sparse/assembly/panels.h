@@ -58,6 +58,11 @@ class Panels {
   using Visitor = std::function<void(std::uint32_t major, std::uint32_t minor, const char* value)>;
   void for_each(std::span<const Panel> panels, const Visitor& visit) const;
 
+  enum class By { major, minor };
+  /// A copy with each value, a double, multiplied by the factor at one of its indices. It has no
+  /// indices of its own, so these panels must outlive it.
+  Panels times(const double* factors, By index) const;
+
   void serialize(Flat& flat) const;
   void serialize(FlatReader& reader);
 

@@ -113,6 +113,23 @@ std::vector<Operator::Tile> Operator::take_tiles() && {
   return tiles;
 }
 
+Operator::Operator(std::shared_ptr<const Operator> original, std::span<const double* const> weights)
+    : element_bytes_(original->element_bytes_),
+      policy_(original->policy_),
+      all_lodge_(original->all_lodge_),
+      rows_(original->rows_),
+      columns_(original->columns_),
+      counts_(original->counts_),
+      original_(std::move(original)) {
+  const Panels::By of_displaced = home() == Side::columns ? Panels::By::major : Panels::By::minor;
+  for (std::size_t tile = 0; const Shard& shard : original_->shards_) {
+    const double* const factors = weights[tile++];
+    shards_.push_back({shard.home.times(factors, Panels::By::minor),
+                       shard.whole_rows.times(factors, of_displaced),
+                       shard.cut_rows.times(factors, of_displaced), shard.interior});
+  }
+}
+
 std::uint64_t Operator::new_serial() {
   static std::atomic<std::uint64_t> last = 0;
   return ++last;

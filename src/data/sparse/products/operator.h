@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -35,6 +37,9 @@ class Operator {
   /// From this worker's tiles of one that had these layouts. Collective.
   Operator(collectives::Team& team, std::vector<Tile> tiles, dense::SharedLayout rows,
            dense::SharedLayout columns);
+  /// A copy of one that has a home, with each entry multiplied by its weight on the other side.
+  /// `weights` has those of each tile's slots.
+  Operator(std::shared_ptr<const Operator> original, std::span<const double* const> weights);
   Operator(const Operator&) = delete;
 
   /// No other operator of this process has it. It is not 0.
@@ -75,6 +80,7 @@ class Operator {
   std::vector<Shard> shards_;
   SidePlan rows_, columns_;
   Counts counts_;
+  std::shared_ptr<const Operator> original_;  // Of a weighted copy, which shares its indices.
 };
 
 }  // namespace tessel::sparse

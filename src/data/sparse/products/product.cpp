@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/thresholds.h"
 
 namespace tessel::sparse {
 
@@ -60,8 +61,14 @@ Product::Product(std::shared_ptr<const Operator> matrix, bool transposed, Arithm
   for (const Shard& shard : matrix_->shards())
     tiles_.push_back(
         {.shard = shard, .prunings = std::vector<Pruning>(emits_home_ ? shard.home.blocks() : 0)});
+  if (!emits_home_) return;
+  // A recorded total moves about as many bytes as a replay spares.
+  const auto kBlocksForEachRecorded = threshold<std::int64_t>(4, 1);
+  std::int64_t blocks = 0, recorded = 0;
   for (int tile = 0; tile < std::ssize(tiles_); ++tile)
-    takes_totals_ |= reduce_ && (!emits_home_ || reduce_->terms(tile) > 0);
+    for (std::size_t block = 0; block < result_side().owners[tile].sizes.size(); ++block, ++blocks)
+      recorded += takes_totals(tile, std::int64_t(block));
+  can_record_ = recorded * kBlocksForEachRecorded <= blocks;
 }
 
 void Product::run(kernel::ProductKernel kernel, std::span<const Panel> panels, const char* vector,
@@ -243,7 +250,7 @@ void Product::work_ahead() {
     for (bool first = true; const std::int64_t block : tiles_[tile].shard.interior) {
       if (fetch_->has_arrived()) return;
       if (std::exchange(first, false)) tiles_[tile].slots = fetch_->take_own(tile);
-      compute(tiles_[tile].slots, tile, block, kept(tile, block));
+      compute(tile, block, kept(tile, block));
       tiles_[tile].is_kept[block] = true;
     }
   }
@@ -256,17 +263,27 @@ char* Product::kept(int tile, std::int64_t block) {
   return tiles_[tile].kept.data() + block * block_bytes;
 }
 
-void Product::compute(const char* slots, int tile, std::int64_t block, char* column,
-                      const bool* wanted) {
+char* Product::states_for(char* column, std::size_t count) const {
+  if (!arithmetic_.finalize) return column;
+  thread_local Buffer scratch;
+  scratch.reserve(count * arithmetic_.states.element_bytes);
+  return scratch.data();
+}
+
+void Product::compute(int tile, std::int64_t block, char* column, const bool* wanted, Holds holds) {
+  const std::size_t count = result_side().owners[tile].sizes[block];
+  char* const states = states_for(column, count);
+  if (takes_totals(tile, block))
+    reduce_->totals(tile, block, count, states);
+  else if (holds != Holds::zeros || states != column || arithmetic_.states.real_bytes == 0)
+    arithmetic_.states.identity(states, count);
+  add_home(tiles_[tile].slots, tile, block, states, column, wanted);
+}
+
+void Product::add_home(const char* slots, int tile, std::int64_t block, char* states, char* column,
+                       const bool* wanted) {
   Tile& own = tiles_[tile];
   const std::size_t count = result_side().owners[tile].sizes[block];
-  thread_local Buffer scratch;
-  if (arithmetic_.finalize) scratch.reserve(count * arithmetic_.states.element_bytes);
-  char* const states = arithmetic_.finalize ? scratch.data() : column;
-  if (takes_totals_)
-    reduce_->totals(tile, block, count, states);
-  else
-    arithmetic_.states.identity(states, count);
   if (emits_home_ && own.shard.home.blocks() > 0) {
     std::span<const Panel> panels = own.shard.home.of_block(block);
     if (wanted)
@@ -278,22 +295,36 @@ void Product::compute(const char* slots, int tile, std::int64_t block, char* col
   if (arithmetic_.finalize) arithmetic_.finalize(states, column, count);
 }
 
-void Product::emit(int tile, std::int64_t block, char* column, const bool* wanted) {
+void Product::emit(int tile, std::int64_t block, char* column, const bool* wanted, Holds holds) {
   Tile& own = tiles_[tile];
   const std::size_t bytes = result_side().owners[tile].sizes[block] * arithmetic_.result_bytes;
   if (own.is_kept[block]) return void(std::memcpy(column, kept(tile, block), bytes));
   own.is_kept[block] = keeps(tile);
-  compute(own.slots, tile, block, column, own.is_kept[block] ? nullptr : wanted);
+  compute(tile, block, column, own.is_kept[block] ? nullptr : wanted, holds);
   if (own.is_kept[block]) std::memcpy(kept(tile, block), column, bytes);
 }
 
-std::optional<std::span<const char>> Product::slots_to_keep(int tile) const {
-  if (!emits_home_ || takes_totals_ || has_scales_) return std::nullopt;
-  return std::span(tiles_[tile].slots, fed_side().slots(tile) * arithmetic_.vector_bytes);
+void Product::record(int tile, Record& record) const {
+  const char* const slots = tiles_[tile].slots;
+  record.slots.assign(slots, slots + fed_side().slots(tile) * arithmetic_.vector_bytes);
+  record.totals.clear();
+  const std::vector<std::uint16_t>& sizes = result_side().owners[tile].sizes;
+  for (std::int64_t block = 0; reduce_ && block < std::ssize(sizes); ++block) {
+    if (!takes_totals(tile, block)) continue;
+    std::vector<char>& totals = record.totals[block];
+    totals.resize(sizes[block] * arithmetic_.states.element_bytes);
+    reduce_->totals(tile, block, sizes[block], totals.data());
+  }
 }
 
-void Product::emit_from(const char* slots, int tile, std::int64_t block, char* column) {
-  compute(slots, tile, block, column);
+void Product::emit_from(const Record& record, int tile, std::int64_t block, char* column) {
+  const std::size_t count = result_side().owners[tile].sizes[block];
+  char* const states = states_for(column, count);
+  if (const auto totals = record.totals.find(block); totals != record.totals.end())
+    std::ranges::copy(totals->second, states);
+  else
+    arithmetic_.states.identity(states, count);
+  add_home(record.slots.data(), tile, block, states, column, nullptr);
 }
 
 void Product::settle() {

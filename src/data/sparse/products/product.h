@@ -95,13 +95,21 @@ class Product {
   void multiply(const ForEachTile& for_each_tile, const Fusion& fusion);
 
   void begin_emit(const ForEachTile& for_each_tile);
+  /// What a column holds before it is filled.
+  enum class Holds { anything, zeros };
   /// With `wanted`, a bool for each element, the others may get any value.
-  void emit(int tile, std::int64_t block, char* column, const bool* wanted = nullptr);
+  void emit(int tile, std::int64_t block, char* column, const bool* wanted = nullptr,
+            Holds holds = Holds::anything);
 
-  /// What a tile needs to emit this result again after the next has come: its slots of the vector.
-  /// Nothing if it needs more than those.
-  std::optional<std::span<const char>> slots_to_keep(int tile) const;
-  void emit_from(const char* slots, int tile, std::int64_t block, char* column);
+  /// What a tile needs to emit a result again after the next has come.
+  struct Record {
+    std::vector<char> slots;
+    std::map<std::int64_t, std::vector<char>> totals;  // Of blocks that displaced nonzeros add to.
+  };
+  /// Whether a record would be much smaller than the result.
+  bool can_record() const { return can_record_ && !has_scales_; }
+  void record(int tile, Record& record) const;
+  void emit_from(const Record& record, int tile, std::int64_t block, char* column);
 
   /// Completes what the team still holds of this product, so that it can be destroyed in mid-job.
   void settle();
@@ -132,8 +140,15 @@ class Product {
   void multiply_displaced(int tile, bool with_whole_rows);
   void multiply_fused(int tile, const Fusion& fusion);
   void work_ahead();
-  void compute(const char* slots, int tile, std::int64_t block, char* column,
-               const bool* wanted = nullptr);
+  bool takes_totals(int tile, std::int64_t block) const {
+    return reduce_ && (!emits_home_ || reduce_->reaches(tile, block));
+  }
+  void compute(int tile, std::int64_t block, char* column, const bool* wanted = nullptr,
+               Holds holds = Holds::anything);
+  /// Where a block's states are kept on their way to the column.
+  char* states_for(char* column, std::size_t count) const;
+  void add_home(const char* slots, int tile, std::int64_t block, char* states, char* column,
+                const bool* wanted);
   bool keeps(int tile) const;
   char* kept(int tile, std::int64_t block);
   /// Whether the slots of the vector are needed this time.
@@ -149,7 +164,7 @@ class Product {
   std::optional<scatter::Reduce> reduce_;  // Unless all are at home with the result.
   SideOperand scales_;
   std::vector<SideOperand> fused_operands_;
-  bool takes_totals_ = false;  // Whether the reduce adds to any of this worker's results.
+  bool can_record_ = false;
   bool has_scales_ = false;
   bool is_fetching_ = false;
   int emissions_ = 0;             // Of this result.
