@@ -15,7 +15,7 @@ SIMULATOR = BUILD / "bin" / "tessel-simulator"
 PLANTED = {
     "announcing after one copy": (
         "member.cpp",
-        "awaited_copies_ = {roster_.tiles_of(seat_), roster_.guarded_by(seat_)};",
+        "awaited_copies_ = {roster_.tiles_of(seat_), guarded_.tiles};",
         "awaited_copies_ = {roster_.tiles_of(seat_)};",
         "before it was on two machines",
     ),
@@ -39,7 +39,7 @@ PLANTED = {
     ),
     "a disk's fault ends the epoch at once": (
         "leading.cpp",
-        "if (roster.tiles_of(seat).empty() || !lacks(seat) || !lacks(roster.partner_of(seat))) continue;",
+        "if (roster.tiles_of(seat).empty() || !lacks(seat) || !lacks(partner)) continue;",
         "if (roster.holders > 0 || lacks(seat)) continue;",
         "did not finish",
     ),

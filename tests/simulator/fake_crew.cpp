@@ -39,6 +39,8 @@ void FakeCrew::open(const protocol::Roster& roster, int seat, const protocol::Jo
   epoch_ = EpochState{roster, seat, roster.tiles_of(seat)};
   epoch_->changes = job.changes;
   epoch_->opened_s = now_s();
+  epoch_->guards = !roster.is_spare(seat);
+  if (epoch_->guards) epoch_->partner = roster.seats.at(roster.partner_of(seat)).peer;
   last_epoch_ = roster.epoch;
   workshop_.seats[{roster.epoch, seat}] = this;
 }
@@ -211,6 +213,12 @@ std::optional<protocol::Health> FakeCrew::health() {
   const std::chrono::duration<double> busy = disk_.time_busy() - first.disk_busy;
   health.disk_busy = float(busy.count() / std::max(now_s() - first.time_s, 1e-3));
   for (const auto& sample : samples) health.held += float(sample.is_held) / kSamples;
+  if (!workshop_.has_uneven_disks) return health;
+  health.held = 0.5;
+  if (host % 3 == 1 && epoch_->guards && epoch_->started) {
+    workshop_.referee.slowed(host);
+    health.disk_busy = 1;
+  }
   return health;
 }
 
@@ -244,14 +252,15 @@ void FakeCrew::stage() {
 void FakeCrew::ship(const Image& image) {
   soon(workshop_.clock.about(5ms), [this, image] {
     const protocol::Roster& roster = epoch_->roster;
-    FakeCrew& partner = *workshop_.crews.at(roster.seats.at(roster.partner_of(epoch_->seat)).peer);
+    FakeCrew& partner = *workshop_.crews.at(epoch_->partner);
     if (!workshop_.network.connects(process_.host(), partner.process_.host()) ||
         !workshop_.network.carries_much(process_.host(), partner.process_.host())) {
       return soon(300ms, [=, this] { ship(image); });
     }
     if (workshop_.walled.contains(partner.process_.host()))
       return soon(5s, [this] { member_->failed(Kind::unreachable, "a call timed out"); });
-    if (!partner.serves(roster.epoch)) return member_->failed(Kind::trouble, "a copy was refused");
+    if (!partner.serves(roster.epoch) || !partner.epoch_->guards)
+      return member_->failed(Kind::trouble, "a copy was refused");
     partner.soon(0ms, [&partner, image, tiles = epoch_->tiles] { partner.store(tiles, image); });
   });
 }

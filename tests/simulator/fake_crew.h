@@ -25,6 +25,7 @@ struct Workshop {
   std::set<int> unable;                     // Hosts whose workers cannot load, as without an input.
   bool makes_interim_saves = false;
   bool has_slow_leavers = false;  // See FakeWorker.
+  bool has_uneven_disks = false;
   bool has_wild_pace = false;   // Saves are said to cost anything, so that all intervals are tried.
   std::set<int> sick;           // Hosts whose workers crash soon after they start.
   std::set<int> stuttering;     // Hosts that stand still most of the time.
@@ -61,6 +62,9 @@ class FakeCrew final : public protocol::Crew {
   void start(const CheckpointId& from, const protocol::Begin& begin) override;
   void introduce(const protocol::Listing& listing) override;
   void release(const protocol::Gate& gate) override;
+  void guard(const protocol::Guard& /*guard*/) override { epoch_->guards = true; }
+  void send_copies_to(const protocol::Seat& partner) override { epoch_->partner = partner.peer; }
+  void stop_guarding() override { epoch_->guards = false; }
   std::int64_t hold() override;
   void forget_lines(std::int64_t logged) override;
   void close() override;
@@ -98,6 +102,8 @@ class FakeCrew final : public protocol::Crew {
     job::Changes changes;
     std::size_t changes_made = 0;
     job::Point staged;
+    protocol::Peer partner;
+    bool guards = false;
     double opened_s = 0;
     bool started = false, loaded = false, running = false;
   };

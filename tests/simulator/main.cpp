@@ -4,9 +4,11 @@
 // tessel-simulator histories ...   the same with histories/histories.h
 // tessel-simulator interim ...     the same schedules, with saves between iterations too
 // tessel-simulator quick ...       the same schedules, with saves that get no record
+// tessel-simulator uneven ...      the same schedules, with disks that need stand-ins
 #include <fmt/format.h>
 
 #include <iostream>
+#include <map>
 
 #include "simulator/histories/histories.h"
 #include "simulator/lives.h"
@@ -15,18 +17,19 @@
 int main(int count, char** words) {
   const std::string_view kind = count > 1 ? words[1] : "";
   const bool plays_commands = kind == "lives" || kind == "histories";
-  const bool has_kind = plays_commands || kind == "interim" || kind == "quick";
+  using tessel::simulator::Saves;
+  const std::map<std::string_view, Saves> ways{
+      {"interim", Saves::also_between}, {"quick", Saves::quick}, {"uneven", Saves::uneven}};
+  const bool has_kind = plays_commands || ways.contains(kind);
   count -= has_kind;
   if (count != 2 && count != 3) {
-    fmt::print(stderr, "usage: {} [lives | histories | interim | quick] SEED [COUNT]\n", words[0]);
+    fmt::print(stderr, "usage: {} [lives | histories | interim | quick | uneven] SEED [COUNT]\n",
+               words[0]);
     return 2;
   }
   words += has_kind;
   const auto play = kind == "lives" ? tessel::simulator::run_life : tessel::simulator::run_history;
-  using tessel::simulator::Saves;
-  const Saves saves = kind == "interim" ? Saves::also_between
-                      : kind == "quick" ? Saves::quick
-                                        : Saves::at_iterations;
+  const Saves saves = ways.contains(kind) ? ways.at(kind) : Saves::at_iterations;
   const std::uint64_t first = std::stoull(words[1]), many = count == 3 ? std::stoull(words[2]) : 1;
   tessel::simulator::Totals totals;
   std::uint64_t violations = 0;

@@ -45,12 +45,12 @@ enum class Kind {
 
 bool loses_domains(Kind kind) { return kind == Kind::shaken || kind == Kind::racks; }
 
-Shape draw_shape(Clock& clock, Kind kind, Saves saves) {
+Shape draw_shape(Clock& clock, Kind kind, bool is_quick) {
   protocol::JobTerms job{.processes = 1 + clock.below(9),
                          .machines = 2 + clock.below(3),
                          .spares = kind == Kind::lasting ? 1 + clock.below(2) : clock.below(3),
                          .fan_out = 1 + clock.below(4),
-                         .quick_saves_s = saves == Saves::quick ? 1e9 : 0};
+                         .quick_saves_s = is_quick ? 1e9 : 0};
   if (kind == Kind::divided) {
     job.machines = 2;
     job.spares = 3 + clock.below(3);
@@ -87,11 +87,14 @@ class Schedule {
   Schedule(std::uint64_t seed, Kind kind, std::ostream* trace, Saves saves)
       : clock_(seed),
         kind_(kind),
-        shape_(draw_shape(clock_, kind_, saves)),
+        shape_(draw_shape(clock_, kind_,
+                          saves == Saves::quick || (saves == Saves::uneven && seed % 2 == 0))),
         cluster_(clock_, shape_, trace),
         faults_(cluster_) {
     cluster_.workshop.makes_interim_saves =
-        saves == Saves::also_between || (saves == Saves::quick && seed % 4 == 0);
+        saves == Saves::also_between || (saves >= Saves::quick && seed % 4 == 0);
+    // Where most machines are slow, none is swapped.
+    cluster_.workshop.has_uneven_disks = saves == Saves::uneven && kind != Kind::stuttering;
     if (seed >= kFirstSeedWithUshers) cluster_.network.hosts_an_usher = 2 + int(seed % 3);
     cluster_.workshop.has_slow_leavers = true;
   }

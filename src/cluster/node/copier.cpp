@@ -89,11 +89,26 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     });
   }
 
+  void send_to(const protocol::DockAddress& stand_in) {
+    const std::scoped_lock lock(mutex_);
+    stand_in_ = stand_in;
+  }
+
+  void stop_guarding() { guards_ = false; }
+
+  /// The guarded copy has the last save until the stand-in has another.
+  void note_saved(job::Point point) {
+    if (guards_) return;
+    if (!handed_over_at_) handed_over_at_ = point;
+    if (point == handed_over_at_ || std::exchange(is_discarded_, true)) return;
+    start_thread([this] { guarded_.discard(); });
+  }
+
   void look_at_copies() {
     if (is_looking_.exchange(true)) return;
     start_thread([this] {
       try {
-        lacks_copies = own_.writer().is_removed() || guarded_.writer().is_removed();
+        lacks_copies = own_.writer().is_removed() || (guards_ && guarded_.writer().is_removed());
         own_.writer().mend();
         guarded_.writer().mend();
         lacks_copies = false;
@@ -174,9 +189,24 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     bulk::call(link.socket(), setting_.partner, bulk::Purpose::deliver, own_.name());
   }
 
-  void send_parcels(int lane, CopyLinks::Link& link) {
+  std::optional<protocol::DockAddress> stand_in() {
+    const std::scoped_lock lock(mutex_);
+    return stand_in_;
+  }
+
+  /// The link to the partner stays open, or that would take its end for a failure.
+  void send_parcels_to_stand_in(int lane) {
+    CopyLinks::Link& link = links_.add(bulk::make_socket(), [](FileDescriptor) {});
+    links_.use(link, [&] {
+      bulk::call(link.socket(), stand_in().value(), bulk::Purpose::deliver, own_.name());
+    });
+    send_parcels(lane, link, /*is_to_stand_in=*/true);
+  }
+
+  void send_parcels(int lane, CopyLinks::Link& link, bool is_to_stand_in = false) {
     bulk::Sender sender(link.socket());
     while (const std::optional<int> worker = board_->await_parcel(lane)) {
+      if (!is_to_stand_in && stand_in()) return send_parcels_to_stand_in(lane);
       const auto [parcel, shelf, pace] = board_->take_parcel(*worker);
       if (*worker == 0) {
         std::lock_guard lock(mutex_);
@@ -210,7 +240,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
       start_thread([this, &copy] {
         while (const std::optional<job::Point> synced = copy.write_until_synced()) {
           note_synced(*synced);
-          if (synced == whereabouts_.from.point()) start_thread([&copy] { copy.fetch_the_rest(); });
+          if (copy.is_first_save()) start_thread([&copy] { copy.fetch_the_rest(); });
         }
       });
     }
@@ -218,7 +248,8 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
 
   /// The loop is woken once for both copies.
   void note_synced(job::Point point) {
-    std::vector<checkpoint::TileRun> copies{own_.name().tiles, guarded_.name().tiles};
+    std::vector<checkpoint::TileRun> copies{own_.name().tiles};
+    if (guards_) copies.push_back(guarded_.name().tiles);
     std::erase_if(copies, std::mem_fn(&checkpoint::TileRun::empty));
     std::unique_lock lock(mutex_);
     if (++synced_copies_ < copies.size()) return;
@@ -243,7 +274,9 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   Whereabouts whereabouts_;
   checkpoint::ReceiveWindow window_;
   HeldCopy own_, guarded_;
-  std::atomic<bool> awaits_ward_ = true;
+  std::atomic<bool> awaits_ward_ = true, guards_ = true;
+  std::optional<job::Point> handed_over_at_;
+  bool is_discarded_ = false;
 
   std::shared_ptr<Board> board_;
   /// By worker; only its lane uses each.
@@ -253,6 +286,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   std::atomic<bool> is_looking_ = false;
   std::mutex mutex_;
   protocol::Pace pace_;
+  std::optional<protocol::DockAddress> stand_in_;
   std::size_t synced_copies_ = 0;  // Of the save under way.
   net::Loop* loop_;                // Null once closed.
 };
@@ -265,6 +299,12 @@ Copier::~Copier() { shared_->close(); }
 void Copier::begin(Whereabouts whereabouts) { shared_->begin(std::move(whereabouts)); }
 
 void Copier::serve(std::shared_ptr<Board> board) { shared_->serve(std::move(board)); }
+
+void Copier::send_to(const protocol::DockAddress& stand_in) { shared_->send_to(stand_in); }
+
+void Copier::stop_guarding() { shared_->stop_guarding(); }
+
+void Copier::note_saved(job::Point point) { shared_->note_saved(point); }
 
 bool Copier::is_restoring() const { return shared_->is_restoring; }
 

@@ -51,6 +51,11 @@ class Copier {
   void begin(Whereabouts whereabouts);
   /// Tells the workers on `board` when they can load, and saves the parcels that they post.
   void serve(std::shared_ptr<Board> board);
+  /// From the next save on, its workers' parcels go there, and not to the partner. Once at most.
+  void send_to(const protocol::DockAddress& stand_in);
+  /// No more come from its ward. That copy is removed after the next `note_saved` but one.
+  void stop_guarding();
+  void note_saved(job::Point point);
   /// Whether it is still coming by the copy that its workers wait for.
   bool is_restoring() const;
   std::uint64_t scratch_bytes() const;

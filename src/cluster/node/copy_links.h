@@ -31,10 +31,9 @@ class CopyLinks {
 
   CopyLinks();
 
-  // These two are for the loop's thread.
-
   /// The link counts as in use until its first `use` has ended.
   Link& add(FileDescriptor socket, KeepLink keep);
+  /// For the loop's thread.
   void close();
 
   // These are for the link's thread, and throw a WorldError once the epoch has ended.

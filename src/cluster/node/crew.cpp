@@ -58,13 +58,22 @@ void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTer
   if (std::exchange(last_partner_, partner.token) != partner.token)
     idle_links_ = std::make_shared<std::vector<FileDescriptor>>();
   if (!holds) return;
+  open_copier({roster.seats.at(roster.seats.at(seat).ward), roster.guarded_by(seat)}, partner);
+}
+
+void Crew::guard(const protocol::Guard& guard) { open_copier(guard, {}); }
+
+void Crew::send_copies_to(const protocol::Seat& partner) { epoch_->copier->send_to(partner.dock); }
+
+void Crew::open_copier(const protocol::Guard& guard, const protocol::DockAddress& partner) {
+  const protocol::Roster& roster = epoch_->roster;
   epoch_->copier = std::make_unique<Copier>(
       loop_,
       Copier::Setting{.store = copy_store_,
-                      .own = {roster.epoch, roster.tiles_of(seat)},
-                      .guarded = {roster.epoch, roster.guarded_by(seat)},
+                      .own = {roster.epoch, roster.tiles_of(epoch_->seat)},
+                      .guarded = {roster.epoch, guard.tiles},
                       .partner = partner,
-                      .ward = roster.seats.at(roster.seats.at(seat).ward).dock,
+                      .ward = guard.ward.dock,
                       .idle_links = idle_links_},
       Copier::Handlers{
           .on_synced =
@@ -261,6 +270,7 @@ void Crew::hear(int index, WorkerMessage message) {
 
 void Crew::release(const protocol::Gate& gate) {
   if (epoch_->board) epoch_->board->post_gate(gate);
+  if (epoch_->copier) epoch_->copier->note_saved(gate.saved_point());
 }
 
 std::int64_t Crew::hold() { return epoch_->board ? epoch_->board->close_gate() : 0; }

@@ -50,6 +50,9 @@ class Crew final : public protocol::Crew {
   void start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) override;
   void introduce(const protocol::Listing& listing) override;
   void release(const protocol::Gate& gate) override;
+  void guard(const protocol::Guard& guard) override;
+  void send_copies_to(const protocol::Seat& partner) override;
+  void stop_guarding() override { epoch_->copier->stop_guarding(); }
   std::int64_t hold() override;
   void forget_lines(std::int64_t logged) override;
   void note_lines_out(std::int64_t count) override;
@@ -98,6 +101,7 @@ class Crew final : public protocol::Crew {
 
   WorkerOrder order_for(const checkpoint::CheckpointId& from, const protocol::Begin& begin) const;
   void start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin);
+  void open_copier(const protocol::Guard& guard, const protocol::DockAddress& partner);
   void stand_by();
   void keep_or_renew_workers(job::Point origin);
   void hear(int index, WorkerMessage message);

@@ -6,6 +6,7 @@
 
 #include "base/show_bytes.h"
 #include "cluster/checkpoint/reclaim.h"
+#include "cluster/checkpoint/store.h"
 
 namespace tessel::node {
 
@@ -259,6 +260,13 @@ void HeldCopy::close() {
   queue_.close();
   is_beginning_ = false;
   is_beginning_.notify_all();
+}
+
+void HeldCopy::discard() {
+  close();
+  writer_->retire();
+  claimed_bytes_ = 0;
+  checkpoint::remove_copy(file(), store_->other_disks);
 }
 
 }  // namespace tessel::node

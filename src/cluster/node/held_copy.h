@@ -57,7 +57,9 @@ class HeldCopy {
   /// `fetch_the_rest`.
   void begin(const checkpoint::CheckpointId& from, checkpoint::Origins origins, Use use,
              const std::function<void()>& after_each_part);
-  /// To be called once, after the epoch's first save.
+  /// True once.
+  bool is_first_save() { return !has_saved_.exchange(true); }
+  /// To be called after that save.
   void fetch_the_rest();
   /// Queues a parcel for the disk, once `begin` has returned.
   void add(const checkpoint::Parcel& parcel, std::span<const std::byte> bytes,
@@ -67,6 +69,8 @@ class HeldCopy {
   std::optional<job::Point> write_until_synced();
   /// No write begins after this. It does not block.
   void close();
+  /// Closes it, and removes its files.
+  void discard();
 
  private:
   std::optional<checkpoint::Planner> adopt();
@@ -90,7 +94,7 @@ class HeldCopy {
   checkpoint::CheckpointId from_;
   checkpoint::WriteQueue queue_;
   const std::shared_ptr<checkpoint::CopyWriter> writer_;  // Only this writes with it.
-  std::atomic<bool> is_closed_ = false, is_beginning_ = true;
+  std::atomic<bool> is_closed_ = false, is_beginning_ = true, has_saved_ = false;
   HeldCopy* other_ = nullptr;
   bool may_adopt_ = true;
   std::atomic<std::uint64_t> claimed_bytes_ = 0, gathered_bytes_ = 0, optional_bytes_ = 0;

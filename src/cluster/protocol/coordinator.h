@@ -321,6 +321,7 @@ class Coordinator {
   void name_if_lossy(const Follower& follower, const char* outlook);
   void name_straggler(const Follower& follower, const char* outlook);
   bool swap_if_it_pays(Leading& phase, const Follower& follower, double usual_s, double rate);
+  void relieve_if_it_pays(Leading& phase, const Follower& follower);
   void resign_if_deaf();
   void pause_if_deaf();
 

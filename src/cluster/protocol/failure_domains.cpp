@@ -239,6 +239,20 @@ bool is_safer_with(const Machines& newcomers, const Machines& holders,
          one_third_can_outvote(voters, line);
 }
 
+const NodeProfile* choose_stand_in(const NodeProfile& ward, const NodeProfile& partner,
+                                   const Machines& spares, Machines all) {
+  put_in_line(all);
+  const Machines machines = joined({&ward, &partner}, spares);
+  const Pairs pairs(machines, all);
+  for (int spare = 2; spare < std::ssize(machines); ++spare) {
+    const auto [domain, nearness] = pairs.exposure(0, spare);
+    if (domain <= pairs.exposure(0, 1).first && nearness <= pairs.exposure(0, 1).second &&
+        machines[spare]->kernel != ward.kernel)
+      return machines[spare];
+  }
+  return nullptr;
+}
+
 std::string crowded_domain(const Machines& holders) {
   for (const auto& [domain, count] : count_by_domain(holders)) {
     if (2 * count > std::ssize(holders)) return domain;

@@ -45,6 +45,10 @@ std::vector<int> choose_partners(const Machines& holders, Machines all,
 bool is_safer_with(const Machines& newcomers, const Machines& holders,
                    const std::vector<int>& partners, const Machines& spares, int most_holders);
 
+/// The first of `spares` that is as safe a partner for `ward` as `partner` is, or null.
+const NodeProfile* choose_stand_in(const NodeProfile& ward, const NodeProfile& partner,
+                                   const Machines& spares, Machines all);
+
 /// A domain that has both copies of some tile, or else the empty string.
 std::string crowded_domain(const Machines& holders);
 

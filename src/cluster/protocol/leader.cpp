@@ -32,10 +32,7 @@ void Leader::order(decltype(Order::what) what) {
 
 void Leader::hear(const Peer& child, Report report) {
   if (report.epoch != roster().epoch || !has_seat(child)) return;
-  if (!is_holder(child)) {
-    replicator_.hear_spare(child, report.version);
-    return go_on_if_chosen();
-  }
+  if (roster().is_spare(seat_of(child))) return hear_spare(child, std::move(report));
   std::optional<Report> all = reports_.add(seat_of_[child], std::move(report));
   if (!all) return;
   switch (all->stage) {
@@ -50,11 +47,7 @@ void Leader::hear(const Peer& child, Report report) {
       if (origin().is_start() || saved_) announce_computing();
       return;
     case Milestone::stored:
-      pace_ = all->pace;
-      if (all->point > origin().point()) needs_ = all->needs;
-      if (!saved_ && origin().is_start()) announce(all->needs);
-      if (!last_commit_) commit(all->point);
-      return;
+      return hear_stored(kRootSeat, std::move(*all));
     case Milestone::recorded:
       acceptance_ = std::move(all);
       return go_on_if_chosen();
@@ -65,7 +58,44 @@ void Leader::hear(const Peer& child, Report report) {
       archival_->error = std::move(all->archive_error);
       note_archived();
       return go_on_if_chosen();
+    case Milestone::guarding:
+      return;
   }
+}
+
+void Leader::hear_spare(const Peer& spare, Report report) {
+  if (report.stage == Milestone::stored) return hear_stored(seat_of(spare), std::move(report));
+  if (report.stage == Milestone::guarding) {
+    is_relief_ready_ |= coming_relief_ && coming_relief_->contact.peer == spare;
+    return;
+  }
+  replicator_.hear_spare(spare, report.version);
+  go_on_if_chosen();
+}
+
+void Leader::hear_stored(int seat, Report report) {
+  const std::optional<Report> all = copies_.add(seat, std::move(report));
+  if (!all) return;
+  pace_ = all->pace;
+  if (all->point > origin().point()) needs_ = all->needs;
+  if (!saved_ && origin().is_start()) announce(all->needs);
+  if (!last_commit_) commit(all->point);
+}
+
+void Leader::relieve(int seat, const Peer& spare) {
+  const int ward = roster().seats.at(seat).ward;
+  coming_relief_ = {seat, ward, seat_of(spare), roster().seats.at(seat_of(spare))};
+  is_relief_ready_ = false;
+  messenger_.send(spare,
+                  Order{roster().epoch, Guard{roster().seats.at(ward), roster().tiles_of(ward)}});
+}
+
+int Leader::partner_of(int seat) const {
+  return stand_ins_.contains(seat) ? stand_ins_.at(seat) : roster().partner_of(seat);
+}
+
+bool Leader::is_stand_in(int seat) const {
+  return std::ranges::any_of(stand_ins_, [&](const auto& one) { return one.second == seat; });
 }
 
 void Leader::go_on_if_chosen() {
@@ -90,6 +120,7 @@ void Leader::hear_client_accept() {
 
 bool Leader::lose(const Peer& peer) {
   if (is_holder(peer)) return false;
+  if (coming_relief_ && coming_relief_->contact.peer == peer) coming_relief_.reset();
   seat_of_.erase(peer);
   return replicator_.lose_spare(peer);
 }
@@ -173,7 +204,14 @@ void Leader::release(const Report& recorded) {
   since_save_ = 0;
   hastened_ = false;
   since_retime_.reset();
-  order(Release{gate_});
+  const Release release{gate_, is_relief_ready_ ? std::exchange(coming_relief_, {}) : std::nullopt};
+  if (release.relief) {
+    stand_ins_[release.relief->ward] = release.relief->stand_in;
+    copies_ = ReportMerger(1 + int(stand_ins_.size()));
+    pacer_.note_swap();
+    messenger_.send(release.relief->contact.peer, Order{roster().epoch, release});
+  }
+  order(release);
   if (running_) announce_computing();
   // The trip's end is saved too, so that the files that it writes do not bar the next one's.
   if (saved_->is_shortcut()) hasten();

@@ -45,6 +45,10 @@ class Leader {
   void stop();
   /// The machines are about to be taken away, so a stop waits less for the workers.
   void hurry() { stop_patience_ = ticks::hurried; }
+  /// Has that spare keep the copy that `seat` keeps for its ward, from some later save on. One at a
+  /// time.
+  void relieve(int seat, const Peer& spare);
+  bool is_relieving() const { return coming_relief_.has_value(); }
   /// Tells clients that the workers are computing, unless they have been told.
   void announce_computing();
 
@@ -52,9 +56,12 @@ class Leader {
   const CheckpointId& origin() const { return choice_.record.checkpoint; }
   const Record& record() const { return replicator_.record(); }
   bool has_seat(const Peer& peer) const { return seat_of_.contains(peer); }
+  /// A stand-in is one too, although it has a spare's seat.
   bool is_holder(const Peer& peer) const {
-    return has_seat(peer) && !roster().is_spare(seat_of(peer));
+    return has_seat(peer) && (!roster().is_spare(seat_of(peer)) || is_stand_in(seat_of(peer)));
   }
+  /// The seat that now keeps the second copy of that one's tiles.
+  int partner_of(int seat) const;
   int seat_of(const Peer& peer) const { return seat_of_.at(peer); }
   std::vector<Status::Worker> workers_of(const Peer& peer) const;
   bool computing() const { return computing_; }
@@ -72,6 +79,9 @@ class Leader {
  private:
   void order(decltype(Order::what) what);
   void go_on_if_chosen();
+  void hear_spare(const Peer& spare, Report report);
+  void hear_stored(int seat, Report report);
+  bool is_stand_in(int seat) const;
   void ask_client();
   void begin();
   void introduce(std::vector<WorkerContact> workers);
@@ -95,6 +105,10 @@ class Leader {
   Choice choice_;
   std::map<Peer, int> seat_of_;
   ReportMerger reports_;
+  ReportMerger copies_{1};        // Of the tree as a whole, and of each stand-in.
+  std::map<int, int> stand_ins_;  // By their wards' seats.
+  std::optional<Relief> coming_relief_;
+  bool is_relief_ready_ = false;
   Replicator replicator_;
   RecordVersion proposed_;            // By the adoption, and then by the last commit.
   std::optional<Report> acceptance_;  // The holders' answer to that, until it is chosen.

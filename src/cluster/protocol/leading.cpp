@@ -183,7 +183,7 @@ bool Coordinator::are_all_idle(const Leading& phase) const {
     if (!phase.leader.has_seat(seat.second.peer)) return true;
     const HeartbeatReply& reply = followers_.at(seat.second.peer).reply;
     return reply.epoch != epoch_ || reply.idle ||
-           (roster.is_spare(seat.first) && !phase.leader.awaits_spares());
+           (!phase.leader.is_holder(seat.second.peer) && !phase.leader.awaits_spares());
   });
 }
 
@@ -309,14 +309,14 @@ void Coordinator::fail_if_copies_are_kept(Leading& phase) {
     return holder.reply.lacks_copies || holder.silence >= ticks::recent;
   };
   for (int seat = 0; seat < roster.holders; ++seat) {
-    if (roster.tiles_of(seat).empty() || !lacks(seat) || !lacks(roster.partner_of(seat))) continue;
+    const int partner = phase.leader.partner_of(seat);
+    if (roster.tiles_of(seat).empty() || !lacks(seat) || !lacks(partner)) continue;
     if (std::exchange(ailment.is_told, true)) return;
     return clients_.tell(
         {Event::Kind::notice, iteration_,
          fmt::format("{}. Machines {} and {} have both lost their copies, so the job waits, with "
                      "its workers alive, until the scratch of one can be written",
-                     ailment.what, roster.seats.at(seat).name,
-                     roster.seats.at(roster.partner_of(seat)).name)});
+                     ailment.what, roster.seats.at(seat).name, roster.seats.at(partner).name)});
   }
   fail(Fault::Kind::disk, std::string(ailment.what));
 }

@@ -126,6 +126,8 @@ void Member::take(const Adopt& adopt) {
   listings_.clear();
   askers_.clear();
   reports_ = ReportMerger(1 + roster_.children_of(seat_).size());
+  partner_ = roster_.partner_of(seat_);
+  guarded_ = {.tiles = roster_.guarded_by(seat_)};
   awaited_copies_.clear();
   early_copies_.clear();
   pruned_from_.reset();
@@ -272,13 +274,37 @@ void Member::end_archiving(std::string error) {
 
 void Member::take(const Release& release) {
   gate_ = release.gate;
-  if (job_->saves) {
-    saved_ = {gate_.saved, 0, hard_state_.record->generation};
+  if (job_->saves) saved_ = {gate_.saved, 0, hard_state_.record->generation};
+  // A stand-in gets no `Commit`, so its record may not say that later saves go without one.
+  if (job_->saves && !roster_.is_spare(seat_))
     hard_state_.record->advance(CheckpointId::at(roster_.epoch, gate_.saved_point()));
-  }
+  if (release.relief) take(*release.relief);
   world_.crew.release(release.gate);
   prune({});
   expect_copies();
+}
+
+void Member::take(const Guard& guard) {
+  if (!job_->saves || !roster_.is_spare(seat_)) return;
+  guarded_ = guard;
+  world_.crew.guard(guard);
+  report(Milestone::guarding);
+}
+
+/// The stand-in first fetches the save just made, since the next leaves out what has not changed.
+void Member::take(const Relief& relief) {
+  if (seat_ == relief.relieved) {
+    guarded_ = {};
+    world_.crew.stop_guarding();
+  } else if (seat_ == relief.ward && roster_.has(relief.stand_in)) {
+    partner_ = relief.stand_in;
+    roster_.seats.emplace(partner_, relief.contact);
+    world_.crew.send_copies_to(relief.contact);
+  } else if (seat_ == relief.stand_in && !guarded_.tiles.empty()) {
+    world_.crew.begin_copies(
+        CheckpointId::at(roster_.epoch, gate_.saved_point()),
+        {.sources = {{guarded_.ward.peer, guarded_.ward.dock, guarded_.tiles}}});
+  }
 }
 
 void Member::take(const Hold& hold) {
@@ -294,7 +320,7 @@ void Member::take(const Retime& retime) {
 
 void Member::expect_copies() {
   pace_ = {};
-  awaited_copies_ = {roster_.tiles_of(seat_), roster_.guarded_by(seat_)};
+  awaited_copies_ = {roster_.tiles_of(seat_), guarded_.tiles};
   std::erase_if(awaited_copies_, [](TileRun tiles) { return tiles.empty(); });
   if (awaited_copies_.empty()) report(Milestone::stored);
   for (auto [tiles, early] : std::exchange(early_copies_, {})) copy_synced(tiles, early, {});
@@ -307,8 +333,9 @@ void Member::copy_synced(TileRun tiles, job::Point point, const Pace& pace) {
     return;
   }
   if (tiles == roster_.tiles_of(seat_)) pace_ = pace;
-  if (awaited_copies_.empty())
-    report(Milestone::stored, {.point = point, .pace = pace_, .needs = world_.crew.needs()});
+  if (!awaited_copies_.empty()) return;
+  report(Milestone::stored, {.point = point, .pace = pace_, .needs = world_.crew.needs()});
+  if (roster_.is_spare(seat_)) expect_copies();  // A stand-in gets no further `Release`.
 }
 
 void Member::workers_listening(std::vector<WorkerContact> workers) {
@@ -409,8 +436,7 @@ void Member::tick() {
   if (doubt_ && ++doubt_->age == ticks::echo) probe();
   if (doubt_ && doubt_->age > ticks::doubt && pings_.empty()) {
     const bool accuses = doubt_->kind == Fault::Kind::unreachable;
-    send_fault(doubt_->kind, doubt_->text,
-               accuses ? roster_.seats.at(roster_.partner_of(seat_)).peer : Peer{});
+    send_fault(doubt_->kind, doubt_->text, accuses ? roster_.seats.at(partner_).peer : Peer{});
   }
 }
 
@@ -442,7 +468,7 @@ std::vector<int> Member::neighbours() const {
   if (int parent = roster_.parent_of(seat_); parent != kRootSeat) seats.push_back(parent);
   collectives::Run children = roster_.children_of(seat_);
   for (int child = children.begin; child < children.end; ++child) seats.push_back(child);
-  if (seat_ < roster_.holders) seats.push_back(roster_.partner_of(seat_));
+  if (seat_ < roster_.holders) seats.push_back(partner_);
   return seats;
 }
 

@@ -75,6 +75,8 @@ class Member {
   void take(const Release& release);
   void take(const Hold& hold);
   void take(const Retime& retime);
+  void take(const Guard& guard);
+  void take(const Relief& relief);
 
   std::optional<int> child_seat(const Peer& peer, Epoch epoch) const;
   void look_up(int seat, int asker);
@@ -117,6 +119,8 @@ class Member {
   ReportMerger reports_;
   Gate gate_;
   Witness saved_;
+  int partner_ = 0;  // These two are the roster's, until a `Relief`.
+  Guard guarded_;
   std::vector<TileRun> awaited_copies_;  // Of the next save.
   std::vector<std::pair<TileRun, job::Point>> early_copies_;
   Pace pace_;

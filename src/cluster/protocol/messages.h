@@ -260,10 +260,25 @@ struct Commit {
   Record::LastSave last_save = Record::LastSave::this_one;
   TESSEL_FIELDS(point, archive, kept, last_save)
 };
+/// To a spare: make ready to keep the second copy of these tiles. Answered by
+/// `Milestone::guarding`.
+struct Guard {
+  Seat ward;
+  TileRun tiles;
+  TESSEL_FIELDS(ward, tiles)
+};
+/// From the next save on, the seat `stand_in` keeps the second copy of `ward`'s tiles, and the seat
+/// `relieved` does not. See stand_ins.cpp.
+struct Relief {
+  int relieved = 0, ward = 0, stand_in = 0;
+  Seat contact;  // The stand-in's.
+  TESSEL_FIELDS(relieved, ward, stand_in, contact)
+};
 /// Every holder has recorded it, or may go without, and so has a majority. So it is saved.
 struct Release {
   Gate gate;
-  TESSEL_FIELDS(gate)
+  std::optional<Relief> relief;  // Then the stand-in gets this order too.
+  TESSEL_FIELDS(gate, relief)
 };
 /// Close the gate, so that the save that is to follow `saved` can be brought forward. Answered by
 /// `Milestone::held`. The next `Retime` or `Release` opens it.
@@ -279,7 +294,7 @@ struct Retime {
 };
 struct Order {
   Epoch epoch;
-  std::variant<Adopt, Accept, Begin, Introduce, Commit, Release, Hold, Retime> what;
+  std::variant<Adopt, Accept, Begin, Introduce, Commit, Release, Hold, Retime, Guard> what;
   TESSEL_FIELDS(epoch, what)
 };
 
@@ -297,7 +312,8 @@ enum class Milestone : std::uint8_t {
   stored,
   recorded,
   held,
-  archived
+  archived,
+  guarding
 };
 
 /// The sender and all below it have reached `stage`.

@@ -24,6 +24,13 @@ void Coordinator::review_newcomers(Leading& phase) {
     holders.push_back(&followers_.at(roster.seats.at(seat).peer).profile);
     partners.push_back(roster.partner_of(seat));
   }
+  for (int seat = 0; seat < roster.holders; ++seat) {
+    const int partner = phase.leader.partner_of(seat);
+    if (!roster.is_spare(partner)) continue;
+    partners[seat] = int(holders.size());
+    holders.push_back(&followers_.at(roster.seats.at(partner).peer).profile);
+    partners.push_back(seat);
+  }
   std::set<std::string_view> kernels;
   for (auto& [peer, follower] : followers_) {
     follower.joining = false;

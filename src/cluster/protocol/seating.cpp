@@ -60,6 +60,9 @@ void put_holders_first(Machines& machines, std::span<const CopySource> sources) 
   const auto follow = [&](TileRun share) {
     while (!owners.contains(share)) {
       put_in_line(holders[share]);
+      // A stand-in lists its one share first, too.
+      std::ranges::stable_partition(holders[share],
+                                    [&](auto* one) { return shares_of[one->peer].size() > 1; });
       std::ranges::stable_partition(holders[share], [&](auto* one) { return owned(one, share); });
       const auto owner = std::ranges::find_if(holders[share], is_unseated);
       if (owner == holders[share].end()) return;

@@ -108,7 +108,10 @@ void Coordinator::keep_accounts(Leading& phase) {
   for (auto found = findings.begin(); const auto& [peer, follower] : followers_) {
     const bool is_charged = reckon(phase, follower, baseline, *found++, unavoidable);
     const bool matters = phase.leader.is_holder(peer) || peer == self_;
-    if (is_charged && matters && swap_if_it_pays(phase, follower, usual_s, rate)) return;
+    if (!is_charged || !matters) continue;
+    if (swap_if_it_pays(phase, follower, usual_s, rate)) return;
+    // Nodes that share their processors mostly share a disk too.
+    if (!baseline.is_crowded(*follower.reply.health)) relieve_if_it_pays(phase, follower);
   }
 }
 

@@ -82,6 +82,11 @@ class Crew {
   /// Comes at most once for each seat, asked for or not, and for a seat with workers after `start`.
   virtual void introduce(const Listing& listing) = 0;
   virtual void release(const Gate& gate) = 0;
+  /// Makes a spare take copies, which it stores after `begin_copies`.
+  virtual void guard(const Guard& guard) = 0;
+  /// These two come between two saves, and hold from the next on.
+  virtual void send_copies_to(const Seat& partner) = 0;
+  virtual void stop_guarding() = 0;
   /// Closes the gate until the next `release`. Returns an iteration that no worker can then pass.
   virtual std::int64_t hold() = 0;
   virtual void forget_lines(std::int64_t logged) = 0;
