@@ -12,6 +12,9 @@ void WriteQueue::push(std::vector<Write> writes) {
 }
 
 std::vector<Write> WriteQueue::pop() {
+  // The kernel cuts a run into the largest requests that the disk takes. It is half of a
+  // `ReceiveWindow`, so that the next can arrive meanwhile.
+  constexpr std::uint64_t kMostRunBytes = 16 << 20;
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [this] { return closed_ || !writes_.empty(); });
   std::vector<Write> run;
@@ -19,7 +22,7 @@ std::vector<Write> WriteQueue::pop() {
   const std::uint64_t start = writes_.begin()->first;
   std::uint64_t end = start;
   for (auto next = writes_.begin(); next != writes_.end() && next->first == end;) {
-    if (end - start + next->second.bytes.size() > Write::kMaxBytes) break;
+    if (end - start + next->second.bytes.size() > kMostRunBytes) break;
     end += next->second.bytes.size();
     run.push_back(std::move(writes_.extract(next++).mapped()));
   }

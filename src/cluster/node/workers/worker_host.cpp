@@ -297,8 +297,8 @@ void WorkerHost::wait_until(const std::function<bool()>& done,
     waited_for_node_s_ += Seconds(Clock::now() - began).count();
     return true;
   };
-  // A core that has gone idle is slow to wake, above all a virtual one.
-  while (board_.pinned() && Clock::now() - began < 50ms) {
+  // A core that has gone idle is slow to wake, above all a virtual one. But spinning slows a save.
+  while (board_.pinned() && Clock::now() - began < 10ms) {
     if (has_ended()) return;
     if (progress) progress();
     std::this_thread::yield();
