@@ -81,8 +81,14 @@ class Term(NamedTuple):
 
 
 def with_saves(iteration_s: float, save_s: float) -> float:
-    """An iteration, if a disk needs `save_s` for a save: journal/the-disk.md."""
-    return max(iteration_s, min(2 * save_s / MOST_LOST, iteration_s + save_s / MOST_LOST))
+    """An iteration, if a disk needs `save_s` for a save: journal/the-disk.md. At the end of a pass only the model is saved."""
+    trips, share_at_the_end = 200, 57 / 133
+
+    def held_s(interval: int) -> float:
+        lengths_s = [save_s] * (trips // interval - 1) + [share_at_the_end * save_s]
+        return sum(max(0, length_s - (MOST_LOST - interval) * iteration_s) for length_s in lengths_s)
+
+    return iteration_s + min(held_s(MOST_LOST // 2), held_s(MOST_LOST)) / trips
 
 
 class Model:
