@@ -55,6 +55,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [A quick edit](quick-edit.md) | Kernels are built once each, and cached in units |
 | [A tree of loops](a-tree-of-loops.md) | How scans, lines, look-ups and recurrences could fuse. *A design; later entries say what was built* |
 | [One loop over bands](bands.md) | Scans, lines and stores share an outer loop, and temporaries shrink to a band. Short rows and scans get whole vectors |
+| [Keys and members in the loop](keys-and-members-in-the-loop.md) | Reductions along the same lines share a kernel, and a step by key joins its producer. Small trips were slow for their messages |
 
 ## Reductions
 | Entry | Outcome |

@@ -50,6 +50,8 @@ Processor time on one process, at an eighth of the size, over one thread of the 
 - A start now lexes each library file once, and loads the machine's topology beside the compiler. The gain was not measured.
 
 ## For the next owner
+Items 2, 3 and 6 have [since been taken up](keys-and-members-in-the-loop.md).
+
 1. Time the twenty-one programs and `--summaries` on a quiet machine.
 2. **A trip's fixed costs** are 30 to 40% of `heat_budget` and `picture_blocks` at the small size, with no single cause: declaring and freeing temporaries, finding regions and layouts again, and a `Deliver`'s tables.
 3. **One inner loop for several members.** It is what `heat_budget`'s twin has, and would retire `sibling_statements` and `sibling_reductions`. The obstacle is that `prefers_results` weighs a state's bytes, so a joined state may run elsewhere than its parts. Fix the place in `Order` first.

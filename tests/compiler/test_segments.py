@@ -35,8 +35,9 @@ def test_each_result_has_the_elements_of_its_segment(tessel, layout):
     assert tessel("run", program, *layout).stdout == tessel("run", program, "--interpret").stdout
 
 
-def test_the_loop_has_both_ends_of_the_segment_as_limits(tessel):
-    program = tessel.write(f"{RAGGED}[k in K] y = sum{SEGMENT}(x[p])\nprint y")
+@pytest.mark.parametrize("segment", [SEGMENT, "[p in P where start[k] <= p and p < k]"], ids=["ragged", "looking back"])
+def test_the_loop_has_both_ends_of_the_segment_as_limits(tessel, segment):
+    program = tessel.write(f"{RAGGED}[k in K] y = sum{segment}(x[p])\nprint y")
     nests = tessel("explain", program, "--dump-ir").stdout
     assert "only where -1 * index" in nests and "only where 1 * index" in nests
 

@@ -53,6 +53,8 @@ def program(seed):
         for k in range(dice.choice([1, 1, 2])):
             name, fold = f"a{form}{k}", FOLDS[0] if k == 0 and seed % 2 else dice.choice(FOLDS)
             target, domain = [("K", "i in R per key"), ("K", "i in R, j in C per place"), ("K, C", "i in R, j in C per (key[i], j)")][form]
+            if dice.random() < 0.2:
+                domain = domain.replace(" per", f" where {shared} < 0.6 per")
             lines.append(f"var {name}: [{target}] f64 dense\n[{target}] {name} = {fold.format(domain, shared)}")
             names.append(name)
         lines.append(f"[R, C] y += 1e-9 * checksum({names[-1]})")  # So each form has a pass of its own.

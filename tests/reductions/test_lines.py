@@ -184,3 +184,20 @@ iterate pass in 0..2 {
   print sum(most)
 }""")
     assert "+ trip * 8);" in tessel("explain", program, "--kernels").stdout
+
+
+def test_the_row_sums_of_a_dense_input_make_it_no_operator(tessel):
+    np.save(tessel.directory / "x.npy", np.ones((5, 70)))
+    program = tessel.write("""region R = [0..?]; region C = [0..?]
+input x: [R, C] f64
+print max[i in R](sum[j in C](x[i, j]))""")
+    assert "operator" not in tessel("explain", program, "--input", ".").stdout
+
+
+def test_a_short_window_is_written_out_however_often_its_result_is_used(tessel):
+    program = tessel.write("""region Map = [0..90, 0..90]; region Around = [-1..2, -1..2]
+var height: [Map] f64 border inf = 1
+var lowest: [Map] (int, int)
+[c in Map] lowest = c + unflatten(min_at[d in Around](height@d).index, Around)
+print lowest[3, 4]""")
+    assert "along dimensions" not in tessel("explain", program).stdout

@@ -1,6 +1,6 @@
-// The loop has two forms. Where keys come in any order, and all have states, each element goes
-// straight to its state. Otherwise a state is looked at only when the key changes, and stays in
-// registers meanwhile. Neither changes a bit, since both leave a strip that may be a run to the
+// Where keys come in any order, each element goes straight to its state, which it first sets up
+// unless all are. Where they are sorted, a state is looked at only when the key changes, and stays
+// in registers meanwhile. No form changes a bit, since all leave a strip that may be a run to the
 // reducer, which takes it from the columns. Consecutive keys have no runs, and a form of their own.
 #include "compiler/emit/keyed_loop.h"
 
@@ -39,6 +39,12 @@ std::string key_function(std::size_t number, const KeyedText::Step& step, const 
       number, index, step.for_key, step.key, or_failure);
 }
 
+std::string take_once_ready(Writer& writer, std::size_t number, const KeyedText::Step& step) {
+  return in_scope_of(writer, number, step,
+                     make_ready(writer, step.reduction, step.key) +
+                         take_at(writer, step.reduction, step.key, step.inputs));
+}
+
 /// A flat state stays in registers for as long as its key does.
 struct Segments {
   std::string before, take, after;
@@ -47,9 +53,7 @@ struct Segments {
     const ReductionId id = step.reduction;
     const tree::Reduction& steps = steps_of(writer.program, id);
     if (!has_flat_state(writer.program.source, steps)) {
-      take += in_scope_of(
-          writer, number, step,
-          make_ready(writer, id, step.key) + take_at(writer, id, step.key, step.inputs));
+      take += take_once_ready(writer, number, step);
       return;
     }
     const Type& state = writer.type_of(steps.state);
@@ -80,7 +84,7 @@ std::string borrow_tables(const KeyedText& text) {
 
 std::string take_one_by_one(Writer& writer, const KeyedText& text, const std::string& index,
                             const std::string& prefetches) {
-  std::string keys, are_crowded, unless_run, at_once;
+  std::string keys, are_crowded, unless_run, at_once, once_ready;
   Segments segments;
   for (std::size_t s = 0; s < text.steps.size(); ++s) {
     const KeyedText::Step& step = text.steps[s];
@@ -93,6 +97,7 @@ std::string take_one_by_one(Writer& writer, const KeyedText& text, const std::st
           s);
     at_once +=
         in_scope_of(writer, s, step, take_or_count(writer, step.reduction, step.key, step.inputs));
+    once_ready += take_once_ready(writer, s, step);
     segments.add(writer, s, step);
   }
   // It stops before an element that fails a check, for the ordinary loop to meet.
@@ -106,10 +111,11 @@ std::string take_one_by_one(Writer& writer, const KeyedText& text, const std::st
   };
   return fmt::format(
       "if (!k.failed() && tk::can_take_from(*block, filled)) {{\n{}{}"
-      "if ({}(length < tk::kStrip || !tk::has_segments(key0))) {{\n{}}}\nelse {{\n{}{}{}}}\n"
+      "if (length >= tk::kStrip && tk::has_segments(key0)) {{\n{}{}{}}}\n"
+      "else if ({}true) {{\n{}}}\nelse {{\n{}}}\n"
       "tk::note_taken(*block, filled + start);\n}}\n",
-      borrow_tables(text), keys, are_crowded, strips(4, at_once), segments.before,
-      strips(1, segments.take), segments.after);
+      borrow_tables(text), keys, segments.before, strips(1, segments.take), segments.after,
+      are_crowded, strips(4, at_once), strips(2, once_ready));
 }
 
 /// If the keys at both ends pass their checks, so do those between. A failure is reported when the

@@ -334,7 +334,12 @@ class ReducerWriter {
     std::string one_by_one = fmt::format(
         "#pragma GCC unroll {}\nfor (; i < end; ++i) {{\nconst uint64_t slot = slots[i];\n{}{}}}\n",
         flat_ ? 4 : 1, unless_ready, take_at(writer_, id_, "slot", inputs("i")));
-    if (flat_)
+    if (const auto mask = mask_of(reduction_))
+      one_by_one = fmt::format(
+          "for (; i + tk::kStrip <= end; i += tk::kStrip) {{\nconst int64_t first = i;\n"
+          "{}const uint64_t slot = slots[i];\n{}{}}}\n}}\n{}",
+          each_kept(*mask), unless_ready, take_at(writer_, id_, "slot", inputs("i")), one_by_one);
+    else if (flat_)
       one_by_one.insert(0, "if (end - i >= tk::kStrip && tk::has_segments(slots + i))\n" +
                                take_segments(unless_ready));
     if (!takes_runs(writer_.program, id_))
