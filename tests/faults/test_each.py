@@ -36,13 +36,14 @@ long hold(long unused) {
   while (access("FOLDER/hold", F_OK) == 0) usleep(2000);
   return 0;
 }
+long is_held(long unused) { return access("FOLDER/hold", F_OK) == 0; }
 long dawdle(long unused) { return access("FOLDER/hold", F_OK) == 0 ? usleep(50000) : 0; }
 long strike(long number) {
   if (getenv("STRIKE") && mark(number, O_CREAT | O_EXCL)) kill(number == 150 ? 0 : getpid(), SIGKILL);
   return 0;
 }
 """
-PRELUDE = "".join(f'extern fn {name}(n: int) -> int from "LIBRARY"\n' for name in ("visit", "await_visit", "nap", "hold", "dawdle", "strike"))
+PRELUDE = "".join(f'extern fn {name}(n: int) -> int from "LIBRARY"\n' for name in ("visit", "await_visit", "nap", "hold", "is_held", "dawdle", "strike"))
 SAVED = ["--simulate-machines", 2, "--job", "job", "--events", "events"]
 
 

@@ -332,7 +332,9 @@ def test_a_spare_does_not_use_another_library_that_it_loaded_beforehand(machines
                    "var u: [0..100] int\niterate k in 0..120 { u += step(k) + held(k) }\nprint sum(u)")
     machines.pace.hold(60)
     machines.submit("--spares", 1)
-    machines.join("abc")
+    machines.join("ab")
+    wait_until(lambda: len(machines.tessel.status("job")["machines"]) == 2, "a coordinator")  # That one would work.
+    machines.join("c")
     machines.pace.wait_for(60)
     wait_until(lambda: any("step.so" in Path(f"/proc/{pid}/maps").read_text() for pid, name in machines.tessel.processes().items() if name == "tessel-standby"), "the spare's worker")
     build_library(wrong, source % 1)
