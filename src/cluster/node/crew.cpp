@@ -467,6 +467,12 @@ job::SourceSpot Crew::spot() {
                                         : job::SourceSpot{};
 }
 
+std::optional<protocol::Health> Crew::health() {
+  std::optional<protocol::Health> health = epoch_->gauges.health();
+  if (health) health->stuck_s = float(disk_silence_) / protocol::ticks::second;
+  return health;
+}
+
 protocol::Needs Crew::needs() {
   protocol::Needs needs{epoch_->copier->scratch_bytes()};
   for (int index = 0; index < count(); ++index)

@@ -69,7 +69,7 @@ class Crew final : public protocol::Crew {
   std::vector<protocol::Stall> stalls() override { return epoch_->stalls; }
   int blocked_s() override { return epoch_->blocked_s; }
   bool lacks_copies() override { return epoch_->copier && epoch_->copier->lacks_copies(); }
-  std::optional<protocol::Health> health() override { return epoch_->gauges.health(); }
+  std::optional<protocol::Health> health() override;
 
  private:
   /// All that lasts for one epoch.

@@ -43,7 +43,7 @@ Baseline::Baseline(std::span<const Health> machines, double iterations_per_s, do
   for (auto gauge :
        {&Health::starved, &Health::loop_s, &Health::disk_busy, &Health::held,
         &Health::written_bytes, &Health::round_trip_s, &Health::wake_s, &Health::lost_per_s,
-        &Health::lost_share, &Health::still, &Health::late, &Health::working})
+        &Health::lost_share, &Health::still, &Health::late, &Health::working, &Health::stuck_s})
     median_.*gauge = median_of(machines, gauge);
   for (std::set<std::uint64_t> seen; const Health& machine : machines) {
     if (!seen.insert(machine.processors).second) shared_processors_.insert(machine.processors);
@@ -66,6 +66,12 @@ Slowness Baseline::lag_of(const Health& machine) const {
           fmt::format("its workers are busy {:.0f}% of the time, and the others' {:.0f}%",
                       100 * machine.working, 100 * median_.working),
           /*is_guess=*/true};
+}
+
+bool Baseline::has_hung_disk(const Health& machine) const {
+  constexpr double kLongestHiccupS = 3.3;
+  return machine.stuck_s > std::max(kLongestHiccupS, kOutlier * median_.stuck_s) &&
+         !is_crowded(machine);
 }
 
 std::optional<Slowness> Baseline::judge_processor(const Health& machine) const {

@@ -33,9 +33,10 @@ struct Health {
   /// The share in which its busiest worker did not wait, in the last iterations that have ended.
   float working = 0;
   float age_s = 0;           // Of the epoch, when this was read.
+  float stuck_s = 0;         // For so long, until now, its disk has had work and finished none.
   bool has_written = false;  // In the last second.
   TESSEL_FIELDS(processors, starved, loop_s, disk_busy, held, written_bytes, round_trip_s, wake_s,
-                lost_per_s, lost_share, still, late, working, age_s, has_written)
+                lost_per_s, lost_share, still, late, working, age_s, stuck_s, has_written)
 };
 
 enum class Resource : std::uint8_t { processor, disk, network };
@@ -69,6 +70,8 @@ class Baseline {
   std::optional<Slowness> judge(const Health& machine) const;
   /// How long the others wait for its workers, whatever the reason.
   Slowness lag_of(const Health& machine) const;
+  /// Whether its disk alone has stood for longer than a healthy one does.
+  bool has_hung_disk(const Health& machine) const;
   /// Nodes on the same processors hinder one another, and would wherever their ranks went.
   bool is_crowded(const Health& machine) const {
     return shared_processors_.contains(machine.processors);

@@ -141,6 +141,13 @@ bool Coordinator::reckon(Leading& phase, const Follower& follower, const Baselin
   const std::string& name = follower.profile.name;
   if (follower.reply.epoch != epoch_ || !follower.reply.health) return false;
   const Health& health = *follower.reply.health;
+  // Once the workers wait for it, what they did while it hung will be lost with it too.
+  if (found && found->resource == Resource::disk && baseline.has_hung_disk(health) &&
+      health.stuck_s > accounts_.of(name).slow_s()) {
+    accounts_.charge(name, *found, health.stuck_s - accounts_.of(name).slow_s());
+    phase.reckoned_s[peer] = health.age_s;
+    return true;
+  }
   float& reckoned_s = phase.reckoned_s.try_emplace(peer, health.age_s - 1).first->second;
   const double seconds = health.age_s - std::exchange(reckoned_s, health.age_s);
   if (seconds <= 0) return false;

@@ -19,6 +19,18 @@ std::optional<Resource> verdict(auto change, Health usual = {}, double rate = 10
   return slowness ? std::optional(slowness->resource) : std::nullopt;
 }
 
+TEST(Baseline, ADiskHangsIfItAloneStandsForLongerThanAHiccup) {
+  const auto hangs = [](float own_s, float others_s) {
+    const std::vector<Health> all{{.processors = 1, .stuck_s = own_s},
+                                  {.processors = 2, .stuck_s = others_s},
+                                  {.processors = 3, .stuck_s = others_s}};
+    return Baseline(all, 10).has_hung_disk(all.front());
+  };
+  EXPECT_TRUE(hangs(4, 0));
+  EXPECT_FALSE(hangs(3, 0));
+  EXPECT_FALSE(hangs(20, 10));
+}
+
 TEST(Health, AProcessorIsSlowIfItIsCrowdedOrThrottledAndTheOthersAreNot) {
   EXPECT_EQ(verdict([](Health& one) { one.starved = 0.5; }), Resource::processor);
   EXPECT_EQ(verdict([](Health& one) { one.loop_s *= 3; }), Resource::processor);
