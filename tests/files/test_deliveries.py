@@ -629,7 +629,7 @@ def test_a_machine_that_slept_through_the_end_delivers_nothing_to_a_later_run(ma
     options = ["--machines", 1, "--spares", 2]
     for name in "abcd":
         machines.own_folder(name)
-    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 60 or k == 160 { write u to "u.npy" } }\noutput last = u')
+    machines.write('var u: [0..100] f64\niterate k in 0..300 { u += 1 + held(k); if k == 60 or k == 160 { write u to "u.npy"; assert held(1000 + k) == 0 } }\noutput last = u')
     machines.pace.hold(60)
     machines.submit(*options)
     machines.join("abc")
@@ -645,11 +645,11 @@ def test_a_machine_that_slept_through_the_end_delivers_nothing_to_a_later_run(ma
 
     (machines.data / "last.npy").unlink()
     run = machines.submit(*options)
-    (machines.pace.folder / "reached-62").unlink()
+    (machines.pace.folder / "reached-1060").unlink()
     workers = {worker["pid"] for worker in sleeper["workers"]}
     for pid in workers:
         os.kill(pid, signal.SIGCONT)
-    wait_until(lambda: machines.pace.has_reached(62) or workers <= machines.pace.workers_that_left(), "its write")
+    wait_until(lambda: machines.pace.has_reached(1060) or workers <= machines.pace.workers_that_left(), "its write")
     wait_until(lambda: "waiting for" in run.stderr or "attached" in run.stderr, "its keeper")
     assert np.load(machines.data / "u.npy")[0] == 161 and not (machines.data / "last.npy").exists()
 
