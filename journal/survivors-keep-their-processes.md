@@ -105,6 +105,8 @@ Of the regrouping, 0.1 s is assumed for calling the workers, from the figures ab
 - **A narrow link** was charged a quarter of its cost, and only at times, since few pings meet its queue. It was replaced after 12 and 22 s in two runs. Now the machine with the longest round trip also answers for the speed that the job is seen to lose, up to four times the gauge's estimate.
 
 ## Next
+[A later entry](what-a-loss-stands-for.md) takes these up.
+
 - **A young job still repeats its set-up,** since the lost tiles' operator is on no disk yet. That is now the largest cost of a recovery, and only storing it sooner would cure it.
 - Noticing a silence takes 1.3 s, which is more than all the rest for the typical job.
 - A job with a member under way, or with RDMA, has other threads, so its workers are replaced as before.
