@@ -227,7 +227,7 @@ PLANTED = {
     ),
     "a client that ignores the notes": (
         "watcher.cpp",
-        "if (!consent_.given) diary_.latest().include(desk_.notes());",
+        "if (!consent_.given) diary_.latest().include(client_disk_.notes());",
         "",
         "resumed from",
     ),

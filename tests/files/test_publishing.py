@@ -126,17 +126,17 @@ def test_a_killed_run_leaves_the_last_values_in_each_of_its_files(tessel, tmp_pa
 
 def test_a_killed_runs_datasets_do_not_replace_those_of_the_next(tessel, tmp_path):
     run = endless_run(tessel)
-    (heir,) = wait_until(lambda: [pid for pid, name in tessel.processes().items() if name == "tessel-heir"], "the heir")
+    (finisher,) = wait_until(lambda: [pid for pid, name in tessel.processes().items() if name == "tessel-finisher"], "the finisher")
     (log,) = tmp_path.glob(".tessel-*/why.txt")
     waiter = re.compile(rf"-> FLOCK .*:{log.stat().st_ino} ")
-    os.kill(heir, signal.SIGSTOP)
+    os.kill(finisher, signal.SIGSTOP)
     run.signal(signal.SIGKILL)
     run.wait(None)
     run = tessel.start("run", tessel.write('let x = [9.0]\nwrite x to "all.h5:u3"'))
     wait_until(lambda: run.process.poll() is not None or waiter.search(Path("/proc/locks").read_text()), "the next run's write")
-    os.kill(heir, signal.SIGCONT)
+    os.kill(finisher, signal.SIGCONT)
     run.wait()
-    wait_until(lambda: not tessel.processes(), "the heir to leave")
+    wait_until(lambda: not tessel.processes(), "the finisher to leave")
     assert first_values(tmp_path / "all.h5") == {"u0": 1, "u1": 2, "u2": 3, "u3": 9, "u4": 5}
 
 

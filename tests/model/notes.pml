@@ -22,10 +22,10 @@
 #endif
 
 typedef Epoch { byte input, printed; bit halted }  /* An input is 1 or 2, and 0 until it is read. */
-typedef Desk { byte input, lines }
+typedef Stored { byte input, lines }
 
 Epoch epoch[3];
-Desk latest, synced;
+Stored latest, synced;
 byte log_input;        /* What the log's lines really rest on. */
 byte begun;            /* The latest epoch. The one node that is modelled is in it. */
 byte accepted;         /* The latest that the client has voted for. */

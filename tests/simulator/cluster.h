@@ -36,7 +36,7 @@ class Node final : public Process {
 };
 
 /// Its disk takes time to sync, and a power cut takes what it has not.
-class Client final : public Process, public protocol::Desk {
+class Client final : public Process, public protocol::ClientDisk {
  public:
   Client(Cluster& cluster, protocol::Consent consent, std::set<std::string> replaced);
 

@@ -246,15 +246,16 @@ std::string acl_of(const std::string& path, const char* attribute) {
   return acl;
 }
 
-std::string acl_for_heir(const std::string& acl, const struct stat& old, const struct stat& heir) {
+std::string acl_for_replacement(const std::string& acl, const struct stat& old,
+                                const struct stat& replacement) {
   std::vector<posix_acl_xattr_entry> entries = entries_in(acl);
   const auto name = [&](std::uint16_t unnamed, std::uint16_t tag, std::uint32_t id) {
     const auto rights = std::ranges::find(entries, unnamed, &posix_acl_xattr_entry::e_tag)->e_perm;
     std::erase_if(entries, [&](auto entry) { return entry.e_tag == tag && entry.e_id == id; });
     entries.push_back({tag, rights, id});
   };
-  if (heir.st_uid != old.st_uid) name(ACL_USER_OBJ, ACL_USER, old.st_uid);
-  if (heir.st_gid != old.st_gid) {
+  if (replacement.st_uid != old.st_uid) name(ACL_USER_OBJ, ACL_USER, old.st_uid);
+  if (replacement.st_gid != old.st_gid) {
     name(ACL_GROUP_OBJ, ACL_GROUP, old.st_gid);
     std::ranges::find(entries, ACL_GROUP_OBJ, &posix_acl_xattr_entry::e_tag)->e_perm = 0;
   }

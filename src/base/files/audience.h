@@ -60,6 +60,7 @@ constexpr char kAclAttribute[] = "system.posix_acl_access";
 std::string acl_of(const std::string& path, const char* attribute = kAclAttribute);
 /// The ACL of a file that replaces one with `acl`. An owner or a group that it cannot have is named
 /// instead, so they keep their rights, and still count among its authors.
-std::string acl_for_heir(const std::string& acl, const struct stat& old, const struct stat& heir);
+std::string acl_for_replacement(const std::string& acl, const struct stat& old,
+                                const struct stat& replacement);
 
 }  // namespace tessel::files

@@ -45,7 +45,7 @@ std::uint64_t hash_of(const Header& header) {
       std::as_bytes(std::span(&header, 1)).first(sizeof header - sizeof header.own_hash));
 }
 
-enum Speaker { kCaller, kDock };
+enum Speaker { kCaller, kServer };
 
 Password password_of(Speaker speaker, std::string_view token) {
   Password password{};
@@ -100,13 +100,13 @@ Header receive_header(const FileDescriptor& socket) {
 
 constexpr long kCallSeconds = 5;
 
-void greet(const FileDescriptor& socket, const DockAddress& dock, Purpose purpose,
+void greet(const FileDescriptor& socket, const BulkAddress& server, Purpose purpose,
            const CopyName& copy) {
-  send_header(socket, Hello{password_of(kCaller, dock.token), purpose, copy});
+  send_header(socket, Hello{password_of(kCaller, server.token), purpose, copy});
   Password answer;
   receive_all(socket, std::as_writable_bytes(std::span(answer)));
-  if (!is_password_of(kDock, dock.token, answer))
-    throw WorldError(dock.address + " is not the machine that was called for tiles");
+  if (!is_password_of(kServer, server.token, answer))
+    throw WorldError(server.address + " is not the machine that was called for tiles");
 }
 
 class RemoteReader final : public CopyReader {
@@ -159,7 +159,7 @@ std::string make_token() {
 bool welcome(const FileDescriptor& socket, const Hello& hello, const std::string& token) {
   if (hello.own_hash != hash_of(hello) || !is_password_of(kCaller, token, hello.password))
     return false;
-  const Password answer = password_of(kDock, token);  // A new socket has room for it.
+  const Password answer = password_of(kServer, token);  // A new socket has room for it.
   return ::send(socket.get(), &answer, sizeof answer, MSG_NOSIGNAL | MSG_DONTWAIT) == sizeof answer;
 }
 
@@ -170,31 +170,31 @@ FileDescriptor make_socket() {
   return socket;
 }
 
-void call(const FileDescriptor& socket, const DockAddress& dock, Purpose purpose,
+void call(const FileDescriptor& socket, const BulkAddress& server, Purpose purpose,
           const CopyName& copy) {
-  sockaddr_in address = net::socket_address(net::Address::parse(dock.address));
+  sockaddr_in address = net::socket_address(net::Address::parse(server.address));
   set_timeout(socket, SO_SNDTIMEO, kCallSeconds);
   while (::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 &&
          errno != EISCONN) {
     if (errno == EINTR) continue;
     const int error = errno == EINPROGRESS || errno == EALREADY ? ETIMEDOUT : errno;
-    throw Unreachable("cannot reach " + dock.address +
+    throw Unreachable("cannot reach " + server.address +
                       " for tiles: " + std::generic_category().message(error));
   }
   set_timeout(socket, SO_SNDTIMEO, 0);
-  greet(socket, dock, purpose, copy);
+  greet(socket, server, purpose, copy);
 }
 
-bool call_again(const FileDescriptor& socket, const DockAddress& dock, const CopyName& copy) {
+bool call_again(const FileDescriptor& socket, const BulkAddress& server, const CopyName& copy) {
   // TCP may wait long to send those again, where a new connection would get through at once.
   if (int unsent = 0; ::ioctl(socket.get(), TIOCOUTQ, &unsent) != 0 || unsent > 0) return false;
   set_timeout(socket, SO_RCVTIMEO, kCallSeconds);
   try {
     errno = 0;
-    greet(socket, dock, Purpose::deliver, copy);
+    greet(socket, server, Purpose::deliver, copy);
   } catch (const WorldError&) {
     if (errno != EAGAIN) return false;
-    throw Unreachable("cannot reach " + dock.address + " for tiles: it does not answer");
+    throw Unreachable("cannot reach " + server.address + " for tiles: it does not answer");
   }
   return true;
 }
@@ -256,10 +256,10 @@ Delivery receive(const FileDescriptor& socket, ReceiveWindow& window) {
   return {std::move(*parcel), bytes, std::move(owner)};
 }
 
-std::unique_ptr<CopyReader> fetch_from(const DockAddress& dock, const CopyName& copy) {
+std::unique_ptr<CopyReader> fetch_from(const BulkAddress& server, const CopyName& copy) {
   FileDescriptor socket = make_socket();
   set_timeout(socket, SO_RCVTIMEO, 30);
-  call(socket, dock, Purpose::fetch, copy);
+  call(socket, server, Purpose::fetch, copy);
   return std::make_unique<RemoteReader>(std::move(socket));
 }
 
@@ -276,11 +276,11 @@ void serve(const FileDescriptor& socket, CopyReader& copy) {
   }
 }
 
-std::unique_ptr<CopyReader> fetch_frozen(const DockAddress& dock, const CopyName& copy,
+std::unique_ptr<CopyReader> fetch_frozen(const BulkAddress& server, const CopyName& copy,
                                          const CheckpointId& checkpoint, OptionalParts optional) {
   FileDescriptor socket = make_socket();
   set_timeout(socket, SO_RCVTIMEO, 120);
-  call(socket, dock, Purpose::fetch_frozen, copy);
+  call(socket, server, Purpose::fetch_frozen, copy);
   send_header(socket, FreezeRequest{checkpoint, optional});
   return std::make_unique<RemoteReader>(std::move(socket));
 }

@@ -1,17 +1,17 @@
 // Tiles travel between machines on plain sockets, because TLS would halve the speed of a save.
-// A dock's token, which was learnt over TLS, has two halves: the caller says the first, and the
-// dock answers with the second. So neither talks to a stranger, even one who has taken a dead
+// A server's token, which was learnt over TLS, has two halves: the caller says the first, and the
+// server answers with the second. So neither talks to a stranger, even one who has taken a dead
 // node's port. Like the workers' own messages, tiles are not hidden from one who taps the network.
 // Every header is under a checksum, as the tiles are.
 //
 //   caller:            Hello
-//   dock:              Password
+//   server:              Password
 //   then, to deliver:  (ParcelHeader, the encoded Parcel, its bytes)...
 //   or, to fetch:      (FetchRequest, answered by a FetchAnswer and perhaps the bytes)...
 //                      To fetch from a frozen copy, a FreezeRequest comes first.
 //
 // A connection for deliveries that is idle when its epoch ends begins again with a Hello. If a
-// parcel was still on its way, that is no Hello, so the dock hangs up and the caller dials anew.
+// parcel was still on its way, that is no Hello, so the server hangs up and the caller dials anew.
 #pragma once
 
 #include <array>
@@ -37,7 +37,7 @@ struct Hello {
 };
 
 std::string make_token();
-/// If the caller knows the dock's token, answers him and returns true. It does not block.
+/// If the caller knows the server's token, answers him and returns true. It does not block.
 bool welcome(const FileDescriptor& socket, const Hello& hello, const std::string& token);
 
 /// A socket that blocks, and is not yet connected.
@@ -45,16 +45,16 @@ FileDescriptor make_socket();
 
 // All of these block, and throw a WorldError if the connection fails or the peer talks nonsense.
 
-/// The dock has taken no connection.
+/// The server has taken no connection.
 struct Unreachable : WorldError {
   using WorldError::WorldError;
 };
 
-void call(const FileDescriptor& socket, const DockAddress& dock, Purpose purpose,
+void call(const FileDescriptor& socket, const BulkAddress& server, Purpose purpose,
           const CopyName& copy);
 
 /// The same on a connection that an earlier epoch has left. False if that has been closed.
-bool call_again(const FileDescriptor& socket, const DockAddress& dock, const CopyName& copy);
+bool call_again(const FileDescriptor& socket, const BulkAddress& server, const CopyName& copy);
 
 /// For how long bytes that are sent stay as they are.
 enum class Lifetime { call, until_saved };
@@ -81,16 +81,16 @@ struct Delivery {
 /// The bytes are in `window`, and have been checked.
 Delivery receive(const FileDescriptor& socket, ReceiveWindow& window);
 
-std::unique_ptr<CopyReader> fetch_from(const DockAddress& dock, const CopyName& copy);
-inline Origin origin_at(const DockAddress& dock, const CopyName& copy) {
-  return {copy.tiles, [=] { return fetch_from(dock, copy); }};
+std::unique_ptr<CopyReader> fetch_from(const BulkAddress& server, const CopyName& copy);
+inline Origin origin_at(const BulkAddress& server, const CopyName& copy) {
+  return {copy.tiles, [=] { return fetch_from(server, copy); }};
 }
 /// Answers requests until the connection fails.
 [[noreturn]] void serve(const FileDescriptor& socket, CopyReader& copy);
 
-/// The same for one checkpoint, which the dock first freezes (frozen_copy.h). That takes about as
+/// The same for one checkpoint, which the server first freezes (frozen_copy.h). That takes about as
 /// long as a save, and the caller may then be as slow as it likes.
-std::unique_ptr<CopyReader> fetch_frozen(const DockAddress& dock, const CopyName& copy,
+std::unique_ptr<CopyReader> fetch_frozen(const BulkAddress& server, const CopyName& copy,
                                          const CheckpointId& checkpoint, OptionalParts optional);
 void serve_frozen(const FileDescriptor& socket, CopyReader& copy);
 

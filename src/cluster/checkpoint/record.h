@@ -68,7 +68,7 @@ struct Holding {
 };
 
 /// Where a machine takes and serves copies of tiles. Only those who know `token` are heard.
-struct DockAddress {
+struct BulkAddress {
   std::string address, token;
   TESSEL_FIELDS(address, token)
 };

@@ -67,7 +67,7 @@ Client::Client(net::Loop& loop, const Request& request, const job::Submitter& su
       lasting_ports_(request.machines.launcher == Launcher::simulated
                          ? std::vector<std::uint16_t>()
                          : lasting_ports(request, "client")),
-      desk_(loop, directory_, request.run, terms_of(request, job_, keeper)),
+      client_disk_(loop, directory_, request.run, terms_of(request, job_, keeper)),
       mesh_(loop, directory_, host_,
             lasting_ports_.empty() ? net::PortRange::parse(request.machines.ports)
                                    : net::PortRange{lasting_ports_[0], lasting_ports_[0]},
@@ -75,8 +75,8 @@ Client::Client(net::Loop& loop, const Request& request, const job::Submitter& su
              .on_lost = [this](auto& peer) { watcher_.lost(peer); },
              .on_restart = std::move(on_restart)},
             lasting_ports_.empty() ? unique_suffix() : directory_.keys_name()),
-      watcher_(mesh_, desk_, terms_of(request, job_, keeper), desk_.memory(), told, request.consent,
-               std::move(handlers)),
+      watcher_(mesh_, client_disk_, terms_of(request, job_, keeper), client_disk_.memory(), told,
+               request.consent, std::move(handlers)),
       syncer_(loop),
       timer_(loop.every(protocol::kTickLength, [this] { tick(); })) {
   for (std::size_t i = 1; i < lasting_ports_.size(); ++i) {
@@ -91,7 +91,7 @@ Client::Client(net::Loop& loop, const Request& request, const job::Submitter& su
 // Machines that each have a copy of the archive take it for shared.
 Outcome Client::with_advice(Outcome outcome) const {
   if (outcome.stopped && !outcome.message.ends_with(protocol::kKeepMachines) &&
-      desk_.archive_may_lack(outcome.saved.iteration))
+      client_disk_.archive_may_lack(outcome.saved.iteration))
     outcome.message += protocol::kKeepMachines;
   return outcome;
 }

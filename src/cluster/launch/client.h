@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cluster/launch/desk.h"
+#include "cluster/launch/client_disk.h"
 #include "cluster/launch/reception.h"
 #include "cluster/node/beacons.h"
 #include "cluster/node/mesh.h"
@@ -41,7 +41,7 @@ class Client {
   std::vector<std::uint16_t> lasting_ports_;
   std::set<protocol::Peer> noted_;
   std::int64_t ticks_ = 0;
-  Desk desk_;
+  ClientDisk client_disk_;
   node::Mesh mesh_;
   protocol::Watcher watcher_;
   net::BackgroundThread syncer_;

@@ -7,7 +7,7 @@
 
 #include "base/overloaded.h"
 #include "cluster/launch/child.h"
-#include "cluster/launch/desk.h"
+#include "cluster/launch/client_disk.h"
 #include "cluster/node/mesh.h"
 
 namespace tessel::launch {

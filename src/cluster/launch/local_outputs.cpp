@@ -28,8 +28,8 @@ void LocalOutputs::note_folder(const std::string& folder) {
   places_.add(folder);
 }
 
-bool LocalOutputs::tell_heir(const job::Output& write) try {
-  heirs_.note(write);
+bool LocalOutputs::tell_finisher(const job::Output& write) try {
+  finishers_.note(write);
   return true;
 } catch (const WorldError&) {
   return false;
@@ -76,12 +76,13 @@ bool LocalOutputs::sync_staged() try {
 node::Published LocalOutputs::publish_one(const job::Output& write) try {
   publisher_.hear({write});
   // Publishing removes a write that this one supersedes, so that one's note is replaced first.
-  const bool is_noted = !write.waits && heirs_.has_notes_for(write.file.path) && tell_heir(write);
+  const bool is_noted =
+      !write.waits && finishers_.has_notes_for(write.file.path) && tell_finisher(write);
   publisher_.publish(Publisher::kAll,
                      is_resident_ ? Publisher::Merging::now : Publisher::Merging::when_due);
-  if (publisher_.has_put_off(write.file.path) && !is_noted && !tell_heir(write))
+  if (publisher_.has_put_off(write.file.path) && !is_noted && !tell_finisher(write))
     publisher_.publish(Publisher::kAll, Publisher::Merging::now);
-  heirs_.forget_published(publisher_);
+  finishers_.forget_published(publisher_);
   if (const auto stage = is_resident_ ? files::Stage::find(write.file) : std::nullopt)
     stage->remove_if_empty();
   return {};
@@ -101,7 +102,7 @@ std::vector<job::StagedFile> LocalOutputs::needed_files() {
 
 void LocalOutputs::tick() try {
   publisher_.publish(Publisher::kAll);
-  heirs_.forget_published(publisher_);
+  finishers_.forget_published(publisher_);
 } catch (const std::runtime_error&) {
 }
 
@@ -132,7 +133,7 @@ Outcome LocalOutputs::conclude(Outcome outcome) {
                  std::string(is_lost ? "the job has finished, but " : "") + error.what() +
                      "\nNothing was saved, so the same command starts from the beginning."};
     }
-    heirs_.dismiss();
+    finishers_.dismiss();
     for (const std::string& folder : folders_)
       outcome.message += files::reveal_stages(folder, job_);
   }
@@ -149,7 +150,7 @@ void LocalOutputs::remove_counts() {
 }
 
 void LocalOutputs::discard() {
-  heirs_.dismiss();
+  finishers_.dismiss();
   // The members of an `each` read their files back there, and may never have said so.
   std::set<std::string> folders = request_.output_places;
   folders.insert(folders_.begin(), folders_.end());

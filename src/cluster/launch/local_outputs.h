@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "base/files/publishing/heir.h"
+#include "base/files/publishing/finisher.h"
 #include "base/files/publishing/user_files.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/publishing.h"
@@ -50,7 +50,7 @@ class LocalOutputs {
  private:
   node::Published publish_one(const job::Output& write);
   /// False if a kill would lose the write.
-  bool tell_heir(const job::Output& write);
+  bool tell_finisher(const job::Output& write);
 
   const Request& request_;
   std::string job_;
@@ -64,7 +64,7 @@ class LocalOutputs {
   std::unique_ptr<files::PublishingLog> log_;
   files::Publisher publisher_{files_, *log_};
   node::OutputPlaces places_{request_.job_folder};
-  files::Heirs heirs_{job_};
+  files::Finishers finishers_{job_};
 };
 
 }  // namespace tessel::launch

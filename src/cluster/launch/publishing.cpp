@@ -131,7 +131,7 @@ void finish_publishing(const Request& request, files::Publisher& publisher,
   const auto publish = [&](const std::string& /*list*/) {
     if (request.job_folder) note_lengthened_inputs(Ledger(request.job_folder), writes);
     publisher.finish(writes);
-    if (const std::string word = publisher.word_of_departed(writes); !word.empty()) tell(word);
+    if (const std::string word = publisher.describe_missing(writes); !word.empty()) tell(word);
   };
   if (!request.job_folder || !node::book_in(request.job_folder).publish(publish)) publish("");
 }
@@ -322,14 +322,14 @@ bool Publishing::publish_at_end(Outcome& outcome) {
   if (!has_failed) return true;
   const std::vector<job::Output> unsaved = publisher_.unsaved_writes();
   add_lines(outcome, show_unpublished(unsaved));
-  if (outcome.status == ExitStatus::mistake) name_departed(unsaved);
+  if (outcome.status == ExitStatus::mistake) name_missing(unsaved);
   // A save that was still under way may list the unsaved ones.
   return heard_.empty() || !unsaved.empty() || (request_.saves() && !request_.tunables.empty()) ||
          std::ranges::any_of(heard_, [](const auto& one) { return one.second.is_kept; });
 }
 
 /// Of the files that should hold their last writes by now.
-void Publishing::name_departed(const std::vector<job::Output>& unsaved) {
+void Publishing::name_missing(const std::vector<job::Output>& unsaved) {
   std::set<std::string> waiting;
   for (const job::Output& write : unsaved) waiting.insert(write.file.path);
   for (const auto& [series, write] : heard_)
@@ -337,7 +337,7 @@ void Publishing::name_departed(const std::vector<job::Output>& unsaved) {
   std::vector<job::Output> writes;
   for (const auto& [series, write] : heard_)
     if (!waiting.contains(write.file.path)) writes.push_back(write);
-  if (const std::string word = publisher_.word_of_departed(writes); !word.empty())
+  if (const std::string word = publisher_.describe_missing(writes); !word.empty())
     handlers_.on_notice(word);
 }
 

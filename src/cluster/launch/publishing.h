@@ -80,7 +80,7 @@ class Publishing {
   void pass_on_notices();
   /// Returns whether a job that has not finished may still need its staged files.
   bool publish_at_end(Outcome& outcome);
-  void name_departed(const std::vector<job::Output>& unsaved);
+  void name_missing(const std::vector<job::Output>& unsaved);
 
   const Request& request_;
   Handlers handlers_;

@@ -45,7 +45,7 @@ std::unique_ptr<checkpoint::CopyReader> freeze_with_some(std::vector<fs::path> f
   return nullptr;
 }
 
-/// A store or an archived checkpoint: in a folder that this machine sees, or else behind a dock.
+/// A store or an archived checkpoint: in a folder that this machine sees, or else behind a server.
 struct Source {
   protocol::StoreListing listing;
   fs::path folder;
@@ -53,14 +53,14 @@ struct Source {
   /// The job's stores here, which may hold further stripes of its copies.
   std::shared_ptr<const std::vector<fs::path>> other_disks;
 
-  std::string name() const { return folder.empty() ? listing.dock.address : folder.string(); }
+  std::string name() const { return folder.empty() ? listing.server.address : folder.string(); }
 
   /// Null if it is damaged, overwritten or out of reach.
   std::unique_ptr<checkpoint::CopyReader> freeze(const CheckpointId& id, TileRun tiles,
                                                  OptionalParts optional) const try {
     const checkpoint::CopyName copy{id.epoch, tiles};
     if (folder.empty())
-      return checkpoint::freeze(*checkpoint::bulk::fetch_frozen(listing.dock, copy, id, optional),
+      return checkpoint::freeze(*checkpoint::bulk::fetch_frozen(listing.server, copy, id, optional),
                                 id, optional);
     const std::vector<fs::path> linked = checkpoint::files_of_copy(folder / copy.file_name());
     if (auto frozen = checkpoint::freeze(*checkpoint::read_stripes(linked), id, optional);

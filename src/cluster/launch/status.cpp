@@ -7,7 +7,7 @@
 #include "base/version.h"
 #include "cluster/launch/activity.h"
 #include "cluster/launch/child.h"
-#include "cluster/launch/desk.h"
+#include "cluster/launch/client_disk.h"
 #include "cluster/launch/inquiry.h"
 #include "cluster/launch/reception.h"
 #include "cluster/node/job_directory.h"

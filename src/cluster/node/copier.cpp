@@ -89,7 +89,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     });
   }
 
-  void send_to(const protocol::DockAddress& stand_in) {
+  void send_to(const protocol::BulkAddress& stand_in) {
     const std::scoped_lock lock(mutex_);
     stand_in_ = stand_in;
   }
@@ -153,7 +153,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   std::vector<Origin> sources() const {
     std::vector<Origin> origins;
     for (const protocol::CopySource& source : whereabouts_.sources)
-      origins.push_back(origin_at(source.dock, {whereabouts_.from.epoch, source.tiles}));
+      origins.push_back(origin_at(source.server, {whereabouts_.from.epoch, source.tiles}));
     return origins;
   }
 
@@ -189,7 +189,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     bulk::call(link.socket(), setting_.partner, bulk::Purpose::deliver, own_.name());
   }
 
-  std::optional<protocol::DockAddress> stand_in() {
+  std::optional<protocol::BulkAddress> stand_in() {
     const std::scoped_lock lock(mutex_);
     return stand_in_;
   }
@@ -286,7 +286,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   std::atomic<bool> is_looking_ = false;
   std::mutex mutex_;
   protocol::Pace pace_;
-  std::optional<protocol::DockAddress> stand_in_;
+  std::optional<protocol::BulkAddress> stand_in_;
   std::size_t synced_copies_ = 0;  // Of the save under way.
   net::Loop* loop_;                // Null once closed.
 };
@@ -300,7 +300,7 @@ void Copier::begin(Whereabouts whereabouts) { shared_->begin(std::move(whereabou
 
 void Copier::serve(std::shared_ptr<Board> board) { shared_->serve(std::move(board)); }
 
-void Copier::send_to(const protocol::DockAddress& stand_in) { shared_->send_to(stand_in); }
+void Copier::send_to(const protocol::BulkAddress& stand_in) { shared_->send_to(stand_in); }
 
 void Copier::stop_guarding() { shared_->stop_guarding(); }
 

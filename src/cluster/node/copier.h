@@ -25,7 +25,7 @@ class Copier {
   struct Setting {
     std::shared_ptr<CopyStore> store;
     checkpoint::CopyName own, guarded;
-    protocol::DockAddress partner, ward;
+    protocol::BulkAddress partner, ward;
     /// To the partner, from the last epoch. The copier takes them, and leaves its own at its end.
     std::shared_ptr<std::vector<FileDescriptor>> idle_links;
   };
@@ -52,7 +52,7 @@ class Copier {
   /// Tells the workers on `board` when they can load, and saves the parcels that they post.
   void serve(std::shared_ptr<Board> board);
   /// From the next save on, its workers' parcels go there, and not to the partner. Once at most.
-  void send_to(const protocol::DockAddress& stand_in);
+  void send_to(const protocol::BulkAddress& stand_in);
   /// No more come from its ward. That copy is removed after the next `note_saved` but one.
   void stop_guarding();
   void note_saved(job::Point point);

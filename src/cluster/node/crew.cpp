@@ -53,8 +53,8 @@ void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTer
   if (job.saves && ranks().size() == 0) stand_by();
   look_around_each_second();
   const bool holds = job.saves && !roster.is_spare(seat);
-  const protocol::DockAddress partner =
-      holds ? roster.seats.at(roster.partner_of(seat)).dock : protocol::DockAddress{};
+  const protocol::BulkAddress partner =
+      holds ? roster.seats.at(roster.partner_of(seat)).server : protocol::BulkAddress{};
   if (std::exchange(last_partner_, partner.token) != partner.token)
     idle_links_ = std::make_shared<std::vector<FileDescriptor>>();
   if (!holds) return;
@@ -63,9 +63,11 @@ void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTer
 
 void Crew::guard(const protocol::Guard& guard) { open_copier(guard, {}); }
 
-void Crew::send_copies_to(const protocol::Seat& partner) { epoch_->copier->send_to(partner.dock); }
+void Crew::send_copies_to(const protocol::Seat& partner) {
+  epoch_->copier->send_to(partner.server);
+}
 
-void Crew::open_copier(const protocol::Guard& guard, const protocol::DockAddress& partner) {
+void Crew::open_copier(const protocol::Guard& guard, const protocol::BulkAddress& partner) {
   const protocol::Roster& roster = epoch_->roster;
   epoch_->copier = std::make_unique<Copier>(
       loop_,
@@ -73,7 +75,7 @@ void Crew::open_copier(const protocol::Guard& guard, const protocol::DockAddress
                       .own = {roster.epoch, roster.tiles_of(epoch_->seat)},
                       .guarded = {roster.epoch, guard.tiles},
                       .partner = partner,
-                      .ward = guard.ward.dock,
+                      .ward = guard.ward.server,
                       .idle_links = idle_links_},
       Copier::Handlers{
           .on_synced =
@@ -154,11 +156,11 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .rows = roster.rows,
       .first_rank = ranks().begin,
       .workers = ranks().size(),
-      .host = net::Address::parse(roster.seats.at(epoch_->seat).dock.address).host,
+      .host = net::Address::parse(roster.seats.at(epoch_->seat).server.address).host,
       .rdma = rdma ? rdma : "",
       .ports = setting_.options.ports,
       // The token is new with each node, so a job that starts afresh has new secrets too.
-      .secret = fmt::format("{} {} {} {}", setting_.job_key, roster.seats.at(0).dock.token,
+      .secret = fmt::format("{} {} {} {}", setting_.job_key, roster.seats.at(0).server.token,
                             roster.epoch.number, roster.epoch.tag),
       .saves = epoch_->job.saves,
       .accept_older = begin.accept_older,

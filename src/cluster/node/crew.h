@@ -101,7 +101,7 @@ class Crew final : public protocol::Crew {
 
   WorkerOrder order_for(const checkpoint::CheckpointId& from, const protocol::Begin& begin) const;
   void start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin);
-  void open_copier(const protocol::Guard& guard, const protocol::DockAddress& partner);
+  void open_copier(const protocol::Guard& guard, const protocol::BulkAddress& partner);
   void stand_by();
   void keep_or_renew_workers(job::Point origin);
   void hear(int index, WorkerMessage message);

@@ -19,9 +19,9 @@
 #include "cluster/checkpoint/medium.h"
 #include "cluster/checkpoint/stripes.h"
 #include "cluster/node/beacons.h"
+#include "cluster/node/bulk_server.h"
 #include "cluster/node/crew.h"
 #include "cluster/node/disk.h"
-#include "cluster/node/dock.h"
 #include "cluster/node/litter.h"
 #include "cluster/node/mesh.h"
 #include "cluster/node/move_watch.h"
@@ -142,13 +142,13 @@ class Node {
                .on_restart = [this](int restarts) { follow_restart(restarts); }},
               unique_suffix(), Mesh::Role::node),
         disk_(loop_, store_, copies_),
-        dock_(loop_, host_, options.ports, store_.directory(),
-              std::bind_front(&Crew::take_delivery, &crew_)),
+        bulk_server_(loop_, host_, options.ports, store_.directory(),
+                     std::bind_front(&Crew::take_delivery, &crew_)),
         crew_(loop_, zygote,
               {options, directory_.job_name(), options.name, store_.directory(), activity_,
                directory_.closings(), directory_.credentials().key},
               copies_),
-        networks_(open_faster_docks()),
+        networks_(open_faster_servers()),
         machine_({mesh_, disk_, crew_}, profile(), store_.hard_state(), stop_in(locks_.front()),
                  std::random_device()(), options.patience.count()),
         mark_reader_(loop_),
@@ -227,20 +227,20 @@ class Node {
         .pid = ::getpid(),
         .slots = options_.slots,
         .room = options_.room,
-        .dock = dock_.contact(),
+        .server = bulk_server_.contact(),
         .caveat = caveat_,
         .shares_directory = sees_job_,
         .networks = networks_};
   }
 
-  std::vector<protocol::NetworkOffer> open_faster_docks() {
+  std::vector<protocol::NetworkOffer> open_faster_servers() {
     std::vector<protocol::NetworkOffer> offers;
     if (!options_.interface.empty()) return offers;
     for (const auto& [link, beacon] : links_to_beacons(directory_, net::links_faster_than(host_))) {
-      const Dock& dock =
-          faster_docks_.emplace_back(loop_, link.host, options_.ports, store_.directory(),
-                                     std::bind_front(&Crew::take_delivery, &crew_));
-      offers.push_back({beacon, link.name, net::speed_of(link), dock.contact()});
+      const BulkServer& server =
+          faster_servers_.emplace_back(loop_, link.host, options_.ports, store_.directory(),
+                                       std::bind_front(&Crew::take_delivery, &crew_));
+      offers.push_back({beacon, link.name, net::speed_of(link), server.contact()});
     }
     return offers;
   }
@@ -275,17 +275,17 @@ class Node {
   /// From the disk, as anybody else would read it, and on a thread that the job never waits for.
   void list_store(const protocol::Peer& asker) {
     if (!lister_) lister_.emplace(loop_);
-    lister_->run(
-        [this, asker, path = store_.directory(), dock = dock_.contact()]() -> net::Callback {
-          protocol::StoreListing listing{dock};
-          try {
-            const checkpoint::Store store(path);
-            listing = {dock, store.hard_state().record, store.holdings()};
-          } catch (const std::runtime_error&) {
-            // Every tile has another copy.
-          }
-          return [this, asker, listing] { mesh_.send(asker, listing); };
-        });
+    lister_->run([this, asker, path = store_.directory(),
+                  server = bulk_server_.contact()]() -> net::Callback {
+      protocol::StoreListing listing{server};
+      try {
+        const checkpoint::Store store(path);
+        listing = {server, store.hard_state().record, store.holdings()};
+      } catch (const std::runtime_error&) {
+        // Every tile has another copy.
+      }
+      return [this, asker, listing] { mesh_.send(asker, listing); };
+    });
   }
 
   void follow_restart(int restarts) {
@@ -468,8 +468,8 @@ class Node {
   net::Loop loop_;
   Mesh mesh_;
   Disk disk_;
-  Dock dock_;  // The crew gives connections back to these as it ends.
-  std::list<Dock> faster_docks_;
+  BulkServer bulk_server_;  // The crew gives connections back to these as it ends.
+  std::list<BulkServer> faster_servers_;
   Crew crew_;
   std::vector<protocol::NetworkOffer> networks_;
   protocol::Machine machine_;

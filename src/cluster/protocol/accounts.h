@@ -30,7 +30,8 @@ struct Account {
   TESSEL_FIELDS(slow_by[0], slow_by[1], slow_by[2], kills_s, losses_s, slowness)
 };
 
-/// A machine is known by its name, which outlasts its node. A coordinator hands these to its heirs.
+/// A machine is known by its name, which outlasts its node. A coordinator hands these to its
+/// deputies.
 class Accounts {
  public:
   /// An empty one if it owes nothing.

@@ -103,7 +103,7 @@ std::vector<CopySource> sources_of(const CheckpointId& checkpoint, Candidates ca
   for (const auto& [profile, promise, unfit, suspicion] : fit_first) {
     for (const Holding& holding : promise->holdings) {
       if (holding.checkpoint != checkpoint) continue;
-      sources.push_back({profile->peer, profile->dock, holding.tiles});
+      sources.push_back({profile->peer, profile->server, holding.tiles});
     }
   }
   return sources;

@@ -332,20 +332,21 @@ Heartbeat Coordinator::make_heartbeat() const {
 
 void Coordinator::heartbeat(Ticks least_gap) {
   const Heartbeat heartbeat = make_heartbeat();
-  Heartbeat for_heirs = heartbeat;
-  for_heirs.failures_s = pacer_.failures(double(now_) / ticks::second);
-  for_heirs.accounts = accounts_;
-  std::set<Peer> heirs;
+  Heartbeat for_deputies = heartbeat;
+  for_deputies.failures_s = pacer_.failures(double(now_) / ticks::second);
+  for_deputies.accounts = accounts_;
+  std::set<Peer> deputies;
   if (const Leader* epoch = leader()) {
-    for (int seat : epoch->roster().heirs()) heirs.insert(epoch->roster().seats.at(seat).peer);
+    for (int seat : epoch->roster().deputies())
+      deputies.insert(epoch->roster().seats.at(seat).peer);
     for (const auto& [peer, follower] : followers_) {
-      if (!epoch->has_seat(peer) && follower.unfit.empty()) for_heirs.newcomers.push_back(peer);
+      if (!epoch->has_seat(peer) && follower.unfit.empty()) for_deputies.newcomers.push_back(peer);
     }
   }
   for (auto& [peer, follower] : followers_) {
     if (now_ - follower.last_heartbeat < least_gap) continue;
     follower.last_heartbeat = now_;
-    messenger_.send(peer, heirs.contains(peer) ? for_heirs : heartbeat);
+    messenger_.send(peer, deputies.contains(peer) ? for_deputies : heartbeat);
   }
   clients_.broadcast(heartbeat);
 }

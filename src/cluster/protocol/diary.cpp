@@ -28,7 +28,7 @@ void Diary::write() {
   busy_ = true;
   if (is_synced) return release(std::exchange(waiting_, {}));
   has_just_written_ = true;
-  desk_.remember(
+  client_disk_.remember(
       latest_, [this, written = latest_, actions = std::exchange(waiting_, {})](std::string error) {
         trouble_ = std::move(error);
         if (trouble_.empty()) {

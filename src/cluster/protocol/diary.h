@@ -14,7 +14,8 @@ class Diary {
  public:
   using Action = std::function<void()>;
 
-  Diary(Desk& desk, Memory memory) : desk_(desk), latest_(memory), synced_(memory) {}
+  Diary(ClientDisk& client_disk, Memory memory)
+      : client_disk_(client_disk), latest_(memory), synced_(memory) {}
 
   /// A change is written with the next call of `once_synced` or `tick`.
   Memory& latest() { return latest_; }
@@ -35,7 +36,7 @@ class Diary {
   void write();
   void release(const std::vector<Action>& actions);
 
-  Desk& desk_;
+  ClientDisk& client_disk_;
   Memory latest_, synced_;
   std::vector<Action> waiting_;  // For the next write.
   bool busy_ = false, has_just_written_ = false;

@@ -95,7 +95,7 @@ void Machine::answer(const Peer& from, const Invitation& invitation) {
   if (from == followed_.coordinator && joining_) return;
   // Otherwise its own coordinator calls only if it has given this node up.
   if (from == followed_.coordinator || followed_.coordinator.empty() ||
-      invitation.claim > followed_ || (is_coordinator_overdue() && is_heir(from))) {
+      invitation.claim > followed_ || (is_coordinator_overdue() && is_deputy(from))) {
     patience_.note(invitation.is_crowded);
     return follow(invitation.claim);
   }
@@ -184,14 +184,14 @@ bool Machine::is_coordinator_overdue() const {
   return !coordinator_ && followed_.working && patience > 0 && silence_ >= patience;
 }
 
-bool Machine::is_heir(const Peer& peer) const {
+bool Machine::is_deputy(const Peer& peer) const {
   const Roster& roster = member_.roster();
   const std::optional<int> seat = roster.seat_of(peer);
-  return seat && roster.seats.contains(0) && std::ranges::count(roster.heirs(), *seat) > 0;
+  return seat && roster.seats.contains(0) && std::ranges::count(roster.deputies(), *seat) > 0;
 }
 
 void Machine::ask_lookouts() {
-  if (!followed_.working || last_heartbeat_.patience == 0 || !is_heir(profile_.peer)) return;
+  if (!followed_.working || last_heartbeat_.patience == 0 || !is_deputy(profile_.peer)) return;
   const Roster& roster = member_.roster();
   std::set<Peer> holders, spares;
   for (const int seat : roster.acquaintances_of(member_.seat())) {

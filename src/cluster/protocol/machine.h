@@ -63,9 +63,9 @@ class Machine {
   void hear(const Heartbeat& heartbeat);
   void take_hint(const Peer& from, const Redirect& hint);
   void redirect(const Peer& asker);
-  /// Whether the epoch's heirs may give its coordinator up, if a lookout agrees.
+  /// Whether the epoch's deputies may give its coordinator up, if a lookout agrees.
   bool is_coordinator_overdue() const;
-  bool is_heir(const Peer& peer) const;
+  bool is_deputy(const Peer& peer) const;
   void ask_lookouts();
   void anticipate_probes();
   void lose_coordinator(const std::string& why);

@@ -303,7 +303,7 @@ void Member::take(const Relief& relief) {
   } else if (seat_ == relief.stand_in && !guarded_.tiles.empty()) {
     world_.crew.begin_copies(
         CheckpointId::at(roster_.epoch, gate_.saved_point()),
-        {.sources = {{guarded_.ward.peer, guarded_.ward.dock, guarded_.tiles}}});
+        {.sources = {{guarded_.ward.peer, guarded_.ward.server, guarded_.tiles}}});
   }
 }
 

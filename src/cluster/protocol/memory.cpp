@@ -11,7 +11,7 @@ namespace tessel::protocol {
 namespace {
 
 std::uint64_t digest_of(const NodeProfile& machine) {
-  const std::string host = machine.dock.address.substr(0, machine.dock.address.rfind(':'));
+  const std::string host = machine.server.address.substr(0, machine.server.address.rfind(':'));
   return hash_text(machine.name + '\0' + host + '\0' + machine.scratch);
 }
 

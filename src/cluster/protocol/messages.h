@@ -55,7 +55,7 @@ struct Redirect {
   Peer coordinator;
   bool from_client = false;
   bool has_job = true;   // The sender has been given the job.
-  bool resigns = false;  // It is slow, so an heir is to take over, although nothing has failed.
+  bool resigns = false;  // It is slow, so a deputy is to take over, although nothing has failed.
   TESSEL_FIELDS(coordinator, from_client, has_job, resigns)
 };
 /// A client that knows of no coordinator hands the job to a node, which becomes one.
@@ -96,14 +96,14 @@ struct Heartbeat {
   bool probe = false;  // All workers are waiting, so test the links between machines.
   bool computing = false;
   int followers = 0;            // So that a successor knows how many to wait for.
-  std::vector<Peer> newcomers;  // For the heirs: whom to call besides those in the roster.
+  std::vector<Peer> newcomers;  // For the deputies: whom to call besides those in the roster.
   Archiving archiving;
   Muster muster;           // Of the epoch that it leads, if any.
   Recipient reception;     // As in `JobTerms`.
   bool has_crash = false;  // It waits for the lines before that, so trouble must end no worker.
   bool is_stopping = false;
   Needs needs;
-  std::vector<double> failures_s;  // For the heirs, from `Pacer::failures`.
+  std::vector<double> failures_s;  // For the deputies, from `Pacer::failures`.
   Accounts accounts;               // Likewise.
   int patience = 0;                // As in `Probe`, or 0 if no machine is to be given up so.
   bool is_crowded = false;         // As in `Patience`.
@@ -205,9 +205,9 @@ struct Promise {
 
 struct CopySource {
   Peer peer;
-  DockAddress dock;
+  BulkAddress server;
   TileRun tiles;
-  TESSEL_FIELDS(peer, dock, tiles)
+  TESSEL_FIELDS(peer, server, tiles)
 };
 struct WorkerContact {
   int rank = 0, pid = 0;
@@ -469,10 +469,10 @@ struct StoreRequest {
   TESSEL_NO_FIELDS
 };
 struct StoreListing {
-  DockAddress dock;
+  BulkAddress server;
   std::optional<checkpoint::Record> record;
   std::vector<checkpoint::Holding> holdings;
-  TESSEL_FIELDS(dock, record, holdings)
+  TESSEL_FIELDS(server, record, holdings)
 };
 
 using Message =

@@ -60,12 +60,12 @@ std::string NetworkChoice::choose(Choice& choice, const Profiles& profile_of) {
       continue;
     }
     for (int seat = 0; seat < choice.roster.holders; ++seat)
-      choice.roster.seats.at(seat).dock = offer_of(*holders[seat], offer->network)->dock;
+      choice.roster.seats.at(seat).server = offer_of(*holders[seat], offer->network)->server;
     in_use_ = offer->network;
     for (const NodeProfile* holder : holders) users_.insert(holder->peer);
     for (CopySource& source : choice.sources)
       if (const NetworkOffer* own = offer_of(profile_of(source.peer), offer->network))
-        source.dock = own->dock;
+        source.server = own->server;
     return fmt::format("workers and checkpoints use {}{}", name_of(*offer), lack);
   }
   return lack.empty() ? "" : "workers and checkpoints use the default route" + lack;

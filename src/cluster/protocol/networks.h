@@ -14,8 +14,8 @@ class NetworkChoice {
  public:
   using Profiles = std::function<const NodeProfile&(const Peer&)>;
 
-  /// Gives the holders their docks on the fastest network that all of them offer, if there is one.
-  /// Workers listen where their machine's dock does. Returns any news for the user.
+  /// Gives the holders their servers on the fastest network that all of them offer, if there is
+  /// one. Workers listen where their machine's server does. Returns any news for the user.
   std::string apply(Choice& choice, const Profiles& profile_of);
 
   /// Data has not got through in this epoch. False if that is on the default route. Otherwise no

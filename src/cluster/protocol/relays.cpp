@@ -24,11 +24,11 @@ Topic topic_of(const Message& message) {
                                                   : Topic::other;
 }
 
-/// Who is reached by whom. The heirs must notice the coordinator's loss at once, and its own
+/// Who is reached by whom. The deputies must notice the coordinator's loss at once, and its own
 /// acquaintances have connections to it anyway.
 std::map<Peer, Peer> routes_in(const Roster& roster, const Peer& self, const Peer& lost) {
   if (!roster.seats.contains(0)) return {};
-  std::set<int> near{roster.heirs().front(), roster.heirs().back()};
+  std::set<int> near{roster.deputies().front(), roster.deputies().back()};
   if (const std::optional<int> own = roster.seat_of(self); own && !roster.is_spare(*own))
     near.insert(
         {*own, roster.partner_of(*own), roster.seats.at(*own).ward, roster.parent_of(*own)});

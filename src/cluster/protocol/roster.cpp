@@ -9,7 +9,7 @@ namespace {
 using collectives::Run;
 
 bool needs_whole_roster(const Roster& roster, int seat) {
-  for (int above = roster.heirs().back(); above != kRootSeat; above = roster.parent_of(above)) {
+  for (int above = roster.deputies().back(); above != kRootSeat; above = roster.parent_of(above)) {
     if (above == seat) return true;
   }
   return roster.parent_of(seat) == kRootSeat && !roster.is_spare(seat);
@@ -18,7 +18,7 @@ bool needs_whole_roster(const Roster& roster, int seat) {
 /// The seats of an excerpt for `top`, some of them more than once.
 std::vector<int> seats_needed(const Roster& roster, int top) {
   std::vector<int> seats;
-  std::ranges::copy(roster.heirs(), std::back_inserter(seats));
+  std::ranges::copy(roster.deputies(), std::back_inserter(seats));
   for (Run level : roster.subtree_of(top)) {
     for (int seat = level.begin; seat < level.end; ++seat)
       std::ranges::copy(roster.acquaintances_of(seat), std::back_inserter(seats));
@@ -38,7 +38,7 @@ std::optional<CheckpointId> JobTerms::archived_at(std::int64_t iteration) const 
 }
 
 void Roster::add(const NodeProfile& machine, int workers) {
-  seats.emplace(size(), Seat{machine.peer, machine.name, machine.dock});
+  seats.emplace(size(), Seat{machine.peer, machine.name, machine.server});
   if (rows.empty() || rows.back().workers != workers) rows.push_back({0, workers});
   ++rows.back().seats;
 }
@@ -124,7 +124,7 @@ TileRun Roster::guarded_by(int seat) const {
 
 int Roster::turn_of(int seat, std::optional<int> lost) const {
   if (seats.empty() || seat == 0) return 0;
-  if (seat == heirs().back()) return lost == 0 ? 0 : 1;
+  if (seat == deputies().back()) return lost == 0 ? 0 : 1;
   // Twice as many stand in each turn, so that few do if few are needed and none waits long.
   return 1 + std::bit_width(unsigned(seat));
 }

@@ -15,8 +15,8 @@
 
 namespace tessel::protocol {
 
+using checkpoint::BulkAddress;
 using checkpoint::CheckpointId;
-using checkpoint::DockAddress;
 using checkpoint::Epoch;
 using checkpoint::Holding;
 using checkpoint::Record;
@@ -67,8 +67,8 @@ struct NetworkOffer {
   std::string network;  // Its name is the same on all the machines, as `interface` may not be.
   std::string interface;
   int megabits = 0;  // In a second.
-  DockAddress dock;
-  TESSEL_FIELDS(network, interface, megabits, dock)
+  BulkAddress server;
+  TESSEL_FIELDS(network, interface, megabits, server)
 };
 
 /// How a node introduces itself.
@@ -80,23 +80,23 @@ struct NodeProfile {
   std::string kernel;  // Nodes with the same kernel die together, so they are one machine.
   int pid = 0, slots = 0;
   int room = 0;  // How many workers it has cores for, if the job's machines differ in that.
-  DockAddress dock;
+  BulkAddress server;
   std::string caveat;                // Something that the user should be told about this machine.
   std::optional<Accounts> resigned;  // It has just stopped coordinating, and kept these.
   bool is_leaving = false;           // As after `Leaving`.
   bool shares_directory = true;  // The job's. So it can note saves there while no client listens.
   std::vector<NetworkOffer> networks;
-  TESSEL_FIELDS(networks, peer, store, name, scratch, domain, kernel, pid, slots, room, dock,
+  TESSEL_FIELDS(networks, peer, store, name, scratch, domain, kernel, pid, slots, room, server,
                 caveat, resigned, is_leaving, shares_directory)
 };
 
 struct Seat {
   Peer peer;
   std::string name;
-  DockAddress dock;
+  BulkAddress server;
   /// Of a holder: the seat that keeps the second copy of its tiles, and the one whose it keeps.
   int partner = 0, ward = 0;
-  TESSEL_FIELDS(peer, name, dock, partner, ward)
+  TESSEL_FIELDS(peer, name, server, partner, ward)
 };
 
 /// A place in the tree above all seats: the coordinator's.
@@ -106,7 +106,7 @@ inline constexpr int kRootSeat = -1;
 /// The other seats are spares, which keep only the record.
 ///
 /// Orders go down a tree of the holders, while spares hang from the root, so that none waits for a
-/// spare. The root's children and the heirs have the whole roster; every
+/// spare. The root's children and the deputies have the whole roster; every
 /// other seat has an excerpt, which names only its own subtree and a few more.
 struct Roster {
   /// Consecutive seats with as many workers each. Ranks follow the order of the seats.
@@ -145,7 +145,7 @@ struct Roster {
 
   /// The first to succeed a lost coordinator. They hold the same tiles, so one of them survives
   /// whatever the job can survive.
-  std::array<int, 2> heirs() const { return {0, partner_of(0)}; }
+  std::array<int, 2> deputies() const { return {0, partner_of(0)}; }
   /// How many turns a seat leaves to others when the coordinator, which had the seat `lost`, goes.
   int turn_of(int seat, std::optional<int> lost) const;
 

@@ -17,13 +17,13 @@ constexpr char kNobodyAnswers[] =
 
 }  // namespace
 
-Watcher::Watcher(Messenger& messenger, Desk& desk, JobTerms job, const Memory& memory, Told told,
-                 Consent consent, Handlers handlers)
+Watcher::Watcher(Messenger& messenger, ClientDisk& client_disk, JobTerms job, const Memory& memory,
+                 Told told, Consent consent, Handlers handlers)
     : messenger_(messenger),
       job_(std::move(job)),
       handlers_(std::move(handlers)),
-      desk_(desk),
-      diary_(desk, memory),
+      client_disk_(client_disk),
+      diary_(client_disk, memory),
       next_line_(told.logged_lines),
       logged_lines_(told.logged_lines),
       told_saved_(std::min(told.saved, memory.witnessed.iteration)),
@@ -133,7 +133,7 @@ void Watcher::note_succession(const Peer& coordinator) {
 /// The job may have saved while this client was out of touch. Once the user has agreed to give its
 /// machines up, what they go on saving counts for nothing.
 bool Watcher::heed_notes() try {
-  if (!consent_.given) diary_.latest().include(desk_.notes());
+  if (!consent_.given) diary_.latest().include(client_disk_.notes());
   return true;
 } catch (const WorldError& error) {
   warn(fmt::format("{}. Until that is mended the job cannot begin", error.what()));
@@ -206,7 +206,7 @@ void Watcher::look_at_archive() {
     explain(job_.archive + " does not answer");
   if (!look_.is_wanted || look_.is_under_way || look_.age < 0) return;
   look_ = {.is_known = look_.is_known, .is_under_way = true};
-  desk_.list_archive([this, explain](std::vector<CheckpointId> archived, std::string error) {
+  client_disk_.list_archive([this, explain](std::vector<CheckpointId> archived, std::string error) {
     look_.is_under_way = false;
     if (ending_) return;
     if (!error.empty()) {

@@ -61,8 +61,8 @@ class Watcher {
   };
 
   /// `memory` and `told` are what the job's directory says.
-  Watcher(Messenger& messenger, Desk& desk, JobTerms job, const Memory& memory, Told told,
-          Consent consent, Handlers handlers);
+  Watcher(Messenger& messenger, ClientDisk& client_disk, JobTerms job, const Memory& memory,
+          Told told, Consent consent, Handlers handlers);
 
   void receive(const Peer& from, Message message);
   void lost(const Peer& peer);
@@ -132,7 +132,7 @@ class Watcher {
   Messenger& messenger_;
   JobTerms job_;
   Handlers handlers_;
-  Desk& desk_;
+  ClientDisk& client_disk_;
   Diary diary_;
   std::int64_t next_line_, logged_lines_, told_saved_;
   PrintedLines replay_;             // Repeated lines, which have not yet caught up with the log.

@@ -54,9 +54,9 @@ class Disk {
 };
 
 /// What a client uses of the submitter's disks. Failures are given as by `Disk`.
-class Desk {
+class ClientDisk {
  public:
-  virtual ~Desk() = default;
+  virtual ~ClientDisk() = default;
 
   /// Calls back once it is synced. One call at a time.
   virtual void remember(const Memory& memory, std::function<void(std::string error)> then) = 0;

@@ -22,7 +22,7 @@ thread_local std::span<std::atomic<int>> inner_places;
 }  // namespace
 
 /// All that the two threads share. An abandoned thread touches nothing else of the worker's.
-struct Runner::Desk {
+struct Runner::Mailbox {
   using Reply = std::variant<Answer, std::vector<Rows>>;
 
   void serve() try {
@@ -33,7 +33,7 @@ struct Runner::Desk {
          [this](Paused paused) { post(std::move(paused)); },
          [this](Question question) { return std::get<Answer>(ask(std::move(question))); },
          [this](RowsNeeded needed) { return std::get<std::vector<Rows>>(ask(std::move(needed))); },
-         std::bind_front(&Desk::last_saved, this), std::bind_front(&Desk::await_save, this)});
+         std::bind_front(&Mailbox::last_saved, this), std::bind_front(&Mailbox::await_save, this)});
     members = &job;
     while (const std::optional<Task> task = next_task()) job.run(*task);
   } catch (...) {
@@ -130,26 +130,27 @@ struct Runner::Desk {
 };
 
 Runner::Runner(Worker& worker, std::uint32_t body, Teams teams)
-    : tunnel_(tunnel_to_team(worker.team.endpoint(), teams)), desk_(std::make_shared<Desk>()) {
-  desk_->setting = MemberJob::setting_for(worker, body, teams);
-  lent_seals_ = desk_->setting.lent_seals;
-  whereabouts_ = desk_->setting.whereabouts;
+    : tunnel_(tunnel_to_team(worker.team.endpoint(), teams)),
+      mailbox_(std::make_shared<Mailbox>()) {
+  mailbox_->setting = MemberJob::setting_for(worker, body, teams);
+  lent_seals_ = mailbox_->setting.lent_seals;
+  whereabouts_ = mailbox_->setting.whereabouts;
   job::Whereabouts* const whereabouts = worker.member_files ? nullptr : worker.host.whereabouts();
-  desk_->places = whereabouts != nullptr ? whereabouts->member_threads : inner_places;
-  desk_->mouth = tunnel_.open();
-  desk_->mouth->options.is_over = &desk_->is_abandoned;
-  desk_->setting.is_abandoned = &desk_->is_abandoned;
-  desk_->wake = [&endpoint = worker.team.endpoint()] { endpoint.wake(endpoint.rank()); };
+  mailbox_->places = whereabouts != nullptr ? whereabouts->member_threads : inner_places;
+  mailbox_->mouth = tunnel_.open();
+  mailbox_->mouth->options.is_over = &mailbox_->is_abandoned;
+  mailbox_->setting.is_abandoned = &mailbox_->is_abandoned;
+  mailbox_->wake = [&endpoint = worker.team.endpoint()] { endpoint.wake(endpoint.rank()); };
 }
 
 Runner::~Runner() {
   if (!thread_.joinable()) return;
-  std::unique_lock lock(desk_->mutex);
-  desk_->show_thread(0);
-  desk_->is_closed = true;
-  const bool is_busy = desk_->is_abandoned = desk_->unfinished > 0;
+  std::unique_lock lock(mailbox_->mutex);
+  mailbox_->show_thread(0);
+  mailbox_->is_closed = true;
+  const bool is_busy = mailbox_->is_abandoned = mailbox_->unfinished > 0;
   lock.unlock();
-  desk_->has_mail.notify_one();
+  mailbox_->has_mail.notify_one();
   if (is_busy)
     thread_.detach();
   else
@@ -158,38 +159,38 @@ Runner::~Runner() {
 
 void Runner::give(Task task) {
   if (!thread_.joinable())
-    thread_ = std::thread([desk = desk_] { on_large_stack([&] { desk->serve(); }); });
-  std::unique_lock lock(desk_->mutex);
-  desk_->tasks.push_back(std::move(task));
-  if (desk_->unfinished++ == 0) desk_->is_computing = true;
+    thread_ = std::thread([mailbox = mailbox_] { on_large_stack([&] { mailbox->serve(); }); });
+  std::unique_lock lock(mailbox_->mutex);
+  mailbox_->tasks.push_back(std::move(task));
+  if (mailbox_->unfinished++ == 0) mailbox_->is_computing = true;
   lock.unlock();
-  desk_->has_mail.notify_one();
+  mailbox_->has_mail.notify_one();
 }
 
-void Runner::give(Answer answer) { desk_->give(std::move(answer)); }
+void Runner::give(Answer answer) { mailbox_->give(std::move(answer)); }
 
-void Runner::give(std::vector<Rows> rows) { desk_->give(std::move(rows)); }
+void Runner::give(std::vector<Rows> rows) { mailbox_->give(std::move(rows)); }
 
 void Runner::note_saved(std::map<std::int64_t, job::Point> points) {
-  std::unique_lock lock(desk_->mutex);
-  desk_->saved = std::move(points);
+  std::unique_lock lock(mailbox_->mutex);
+  mailbox_->saved = std::move(points);
   lock.unlock();
-  desk_->has_mail.notify_one();
+  mailbox_->has_mail.notify_one();
 }
 
 std::vector<Runner::News> Runner::take_news() {
-  if (!desk_->has_news) return {};
-  const std::lock_guard lock(desk_->mutex);
-  desk_->has_news = false;
-  return std::exchange(desk_->news, {});
+  if (!mailbox_->has_news) return {};
+  const std::lock_guard lock(mailbox_->mutex);
+  mailbox_->has_news = false;
+  return std::exchange(mailbox_->news, {});
 }
 
 void Runner::check_seals() {
-  const std::lock_guard lock(desk_->mutex);
-  if (MemberJob* const job = desk_->members; job != nullptr && desk_->unfinished == 0)
+  const std::lock_guard lock(mailbox_->mutex);
+  if (MemberJob* const job = mailbox_->members; job != nullptr && mailbox_->unfinished == 0)
     job->check_seals();
 }
 
-const std::atomic<bool>& Runner::is_computing() const { return desk_->is_computing; }
+const std::atomic<bool>& Runner::is_computing() const { return mailbox_->is_computing; }
 
 }  // namespace tessel::runtime::members

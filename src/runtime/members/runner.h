@@ -38,10 +38,10 @@ class Runner {
   const std::atomic<bool>& is_computing() const;
 
  private:
-  struct Desk;
+  struct Mailbox;
 
   transport::Tunnel tunnel_;
-  std::shared_ptr<Desk> desk_;
+  std::shared_ptr<Mailbox> mailbox_;
   std::shared_ptr<LentSeals> lent_seals_;
   std::shared_ptr<const job::Whereabouts> whereabouts_;
   std::thread thread_;  // Started by the first task.

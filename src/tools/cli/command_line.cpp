@@ -8,7 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
-#include "base/files/publishing/heir.h"
+#include "base/files/publishing/finisher.h"
 #include "base/process.h"
 #include "base/version.h"
 #include "cluster/node/node.h"
@@ -395,8 +395,8 @@ void complain(ExitStatus status, std::string message) {
 
 ExitStatus run(int count, char** words) {
   if (count == 3 && std::string_view(words[1]) == node::kZygoteWord) node::run_as_zygote(words[2]);
-  if (count == 4 && std::string_view(words[1]) == files::kHeirWord) {
-    files::run_as_heir(words[2], words[3]);
+  if (count == 4 && std::string_view(words[1]) == files::kFinisherWord) {
+    files::run_as_finisher(words[2], words[3]);
     return ExitStatus::done;
   }
   if (count > 1 && std::string_view(words[1]) == "run") exit_when_interrupted();

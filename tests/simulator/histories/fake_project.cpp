@@ -39,8 +39,8 @@ void FakeProject::keep_counts(files::Publisher& publisher) {
 void FakeProject::finish(files::Publisher& publisher) {
   book.publish([&](const std::string& /*list*/) {
     publisher.finish(directory.summary.contents);
-    directory.word_of_departed = publisher.word_of_departed(directory.summary.contents);
-    if (!directory.word_of_departed.empty()) say(directory.word_of_departed);
+    directory.missing_outputs = publisher.describe_missing(directory.summary.contents);
+    if (!directory.missing_outputs.empty()) say(directory.missing_outputs);
   });
   if (!setting.is_on_one_machine) return forget_outputs();
   outputs.stage.clear();

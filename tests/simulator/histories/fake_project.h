@@ -37,7 +37,7 @@ struct FakeDirectory {
   std::string name_of_counts;
   job::Summary summary;
   std::size_t lines_at_end = 0;
-  std::string word_of_departed;  // At the last finish.
+  std::string missing_outputs;  // At the last finish.
   std::optional<FakeCheckpoint> restart_point;
 };
 

@@ -86,7 +86,7 @@ std::set<std::uint64_t> Historian::values_of_outputs() const {
 }
 
 bool Historian::is_named(const std::string& name) const {
-  const std::string& word = project_.directory.word_of_departed;
+  const std::string& word = project_.directory.missing_outputs;
   return word.find(name) != std::string::npos ||
          (removed.contains(name) && word.find(" more") != std::string::npos);
 }

@@ -42,7 +42,7 @@ TEST(Bulk, DamageToAnyByteOfAWriteIsNoticed) {
   }
 }
 
-TEST(Bulk, ADockThatCanOnlyEchoItsCallerGetsNoTiles) {
+TEST(Bulk, ABulkServerThatCanOnlyEchoItsCallerGetsNoTiles) {
   const FileDescriptor listener = net::listen_on(net::kLoopback, {});
   const std::jthread impostor([&] {
     FileDescriptor line;
@@ -51,8 +51,9 @@ TEST(Bulk, ADockThatCanOnlyEchoItsCallerGetsNoTiles) {
     ::recv(line.get(), &hello, sizeof hello, MSG_WAITALL);
     line.write(std::as_bytes(std::span(hello.password)));
   });
-  const DockAddress dock{net::Address{net::kLoopback, net::port_of(listener)}.text(), make_token()};
-  EXPECT_THROW(call(make_socket(), dock, Purpose::deliver, {}), WorldError);
+  const BulkAddress server{net::Address{net::kLoopback, net::port_of(listener)}.text(),
+                           make_token()};
+  EXPECT_THROW(call(make_socket(), server, Purpose::deliver, {}), WorldError);
 }
 
 }  // namespace

@@ -368,7 +368,7 @@ TEST_F(Publishing, WhatTheUserHasTakenIsNamedAtTheEnd) {
   world.put_users_file("changed");
   publisher.finish(program.list(3));
   EXPECT_THAT(
-      publisher.word_of_departed(program.list(3)),
+      publisher.describe_missing(program.list(3)),
       AllOf(HasSubstr("no longer there: moved"), HasSubstr("it: changed"), Not(HasSubstr("left"))));
   EXPECT_EQ(world.renames.size(), 3);
 }

@@ -104,9 +104,9 @@ TEST(Relays, ACoordinatorOfAThousandTalksToAHundred) {
 
   job.kill(job.coordinator());
   job.run_for(150ms);
-  const Node& heir = *job.cluster.hosts[job.coordinator()].node;
+  const Node& deputy = *job.cluster.hosts[job.coordinator()].node;
   ASSERT_TRUE(job.await(Kind::resumed, 2s));
-  EXPECT_LE(job.cluster.network.connections_of(heir), 150);
+  EXPECT_LE(job.cluster.network.connections_of(deputy), 150);
 }
 
 TEST(Relays, TheCoordinatorOfALargeJobWorksOnlyIfNoOtherSpareIsLeft) {

@@ -50,7 +50,7 @@ TEST(Scale, NoMachineOfHundredsSendsMoreThanItsShareOfASaveOrTalksToAll) {
 
 TEST(Scale, ALostCoordinatorOfTwoThousandIsReplacedWithinTwoSeconds) {
   Rehearsal job(2000, 4);
-  for (int loss = 0; loss < 3; ++loss) {  // The first is any machine, and the others are heirs.
+  for (int loss = 0; loss < 3; ++loss) {  // The first is any machine, and the others are deputies.
     ASSERT_TRUE(job.await(Kind::saved));
     const Time lost = job.clock.now();
     job.kill(job.coordinator());
@@ -67,7 +67,7 @@ TEST(Scale, ALostCoordinatorOfTwoThousandIsReplacedWithinTwoSeconds) {
   }
 }
 
-TEST(Scale, NobodyElseStandsWhileTheHeirOfAThousandShakesHandsWithAll) {
+TEST(Scale, NobodyElseStandsWhileTheDeputyOfAThousandShakesHandsWithAll) {
   Rehearsal job(1000, 2);
   ASSERT_TRUE(job.await(Kind::saved));
   job.kill(job.coordinator());
@@ -82,13 +82,13 @@ TEST(Scale, NobodyElseStandsWhileTheHeirOfAThousandShakesHandsWithAll) {
     unanswered.insert(to);
     most_unanswered = std::max(most_unanswered, unanswered.size());
   };
-  Node& heir = *job.cluster.hosts[job.cluster.holders()[0]].node;
-  ASSERT_TRUE(heir.alive());
-  heir.freeze();
+  Node& deputy = *job.cluster.hosts[job.cluster.holders()[0]].node;
+  ASSERT_TRUE(deputy.alive());
+  deputy.freeze();
   job.run_for(4s);
-  heir.thaw();
+  deputy.thaw();
   ASSERT_TRUE(job.await(Kind::resumed));
-  EXPECT_EQ(candidates, std::set{heir.peer()});
+  EXPECT_EQ(candidates, std::set{deputy.peer()});
   EXPECT_LT(most_unanswered, 300);
 }
 

@@ -56,7 +56,7 @@ TEST(Tuning, ACoordinatorThatMissedAChangeLearnsOfItWithoutAClient) {
     cluster.client->kill(false);
     job.kill(first);
     cluster.network.mend_all();
-    // Its next call comes before the first heir's turn.
+    // Its next call comes before the first deputy's turn.
     Node& caller = *cluster.hosts[stale].node;
     for (const Cluster::Host& host : cluster.hosts) {
       if (!host.up()) continue;

@@ -50,13 +50,13 @@ bool Nfs4Acl::names_anybody() const {
   });
 }
 
-std::string Nfs4Acl::for_heir(const struct stat& old, const struct stat& heir) const {
+std::string Nfs4Acl::for_replacement(const struct stat& old, const struct stat& replacement) const {
   const bool adds_names = names_anybody();
   std::vector<Entry> kept;
   for (const auto& [type, flags, rights, who] : entries_) {
-    if (who == kOwner && heir.st_uid != old.st_uid && adds_names)
+    if (who == kOwner && replacement.st_uid != old.st_uid && adds_names)
       kept.push_back({type, flags, rights, std::to_string(old.st_uid)});
-    if (who != kGroup || heir.st_gid == old.st_gid)
+    if (who != kGroup || replacement.st_gid == old.st_gid)
       kept.push_back({type, flags, rights, who});
     else if (adds_names)
       kept.push_back({type, flags | kNamesGroup, rights, std::to_string(old.st_gid)});

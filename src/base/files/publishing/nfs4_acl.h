@@ -21,8 +21,8 @@ class Nfs4Acl {
   bool is_empty() const { return entries_.empty(); }
   /// Otherwise it says only what the mode does.
   bool names_anybody() const;
-  /// As `acl_for_heir` in audience.h.
-  std::string for_heir(const struct stat& old, const struct stat& heir) const;
+  /// As `acl_for_replacement` in audience.h.
+  std::string for_replacement(const struct stat& old, const struct stat& replacement) const;
 
  private:
   struct Entry {

@@ -182,7 +182,7 @@ std::string Publisher::word_of_put_back(const std::vector<job::Output>& last_wri
     std::vector<std::string> lost;
     for (const job::Output& write : last_writes) {
       const std::string& path = write.file.path;
-      if (is_counted_in(directory, path) && has_published(write) && has_departed(write))
+      if (is_counted_in(directory, path) && has_published(write) && is_missing(write))
         lost.push_back(to_string(Location{path, write.dataset}));
     }
     if (!lost.empty())
@@ -532,7 +532,7 @@ void Publisher::replace_inputs() {
   }
 }
 
-bool Publisher::has_departed(const job::Output& write) {
+bool Publisher::is_missing(const job::Output& write) {
   const std::optional<Destinations::Look> look = destinations_.look_at(write.file.path);
   const File& file = files_[write.file.path];
   if (!look) return true;
@@ -558,13 +558,13 @@ std::vector<std::string> Publisher::strays(const std::vector<job::Output>& write
   return names;
 }
 
-std::string Publisher::word_of_departed(const std::vector<job::Output>& writes) {
+std::string Publisher::describe_missing(const std::vector<job::Output>& writes) {
   std::set<std::string> named, in_pieces, left_on_machines;
   std::vector<std::string> gone, changed, lacking;
   for (const job::Output& write : job::last_writes(writes)) {
     const std::string& path = write.file.path;
     if (write.is_in_pieces) (write.shares_pieces ? in_pieces : left_on_machines).insert(path);
-    if (named.contains(path) || !has_departed(write)) continue;
+    if (named.contains(path) || !is_missing(write)) continue;
     named.insert(path);
     (destinations_.look_at(path) ? changed : gone).push_back(path);
   }

@@ -192,7 +192,7 @@ class Publisher {
   bool has_put_off(const std::string& path) const { return put_off_.contains(path); }
   bool has_published(const job::Output& write);
   /// After `finish`: a sentence about the outputs that are gone or overwritten, or nothing.
-  std::string word_of_departed(const std::vector<job::Output>& writes);
+  std::string describe_missing(const std::vector<job::Output>& writes);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -246,7 +246,7 @@ class Publisher {
   bool is_counted_in(const std::string& directory, const std::string& path) const;
   bool is_put_back(const std::string& directory) const;
   Counts raise_counts(const std::string& path) const;
-  bool has_departed(const job::Output& write);
+  bool is_missing(const job::Output& write);
   std::string word_of_put_back(const std::vector<job::Output>& last_writes);
   bool finds_in_place(const job::Output& write);
   void replace_inputs();

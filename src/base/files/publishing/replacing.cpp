@@ -77,11 +77,11 @@ void inherit_permissions(const FileDescriptor& file, const std::string& target,
   // Only the administrator can give a file away.
   const bool has_group =
       fchown(file.get(), old.st_uid, old.st_gid) == 0 || fchown(file.get(), -1, old.st_gid) == 0;
-  struct stat heir;
-  if (fstat(file.get(), &heir) < 0) cannot_write(target, errno);
+  struct stat replacement;
+  if (fstat(file.get(), &replacement) < 0) cannot_write(target, errno);
   if (const Nfs4Acl served(acl_of(target, kNfs4AclAttribute)); !served.is_empty()) {
     // Even one that names nobody must take the place of what the directory has handed down.
-    const std::string kept = served.for_heir(old, heir);
+    const std::string kept = served.for_replacement(old, replacement);
     if (fsetxattr(file.get(), kNfs4AclAttribute, kept.data(), kept.size(), 0) < 0) {
       if (errno != EINVAL && errno != ENOTSUP && errno != EPERM && errno != EACCES)
         cannot_write(target, errno);
@@ -91,7 +91,7 @@ void inherit_permissions(const FileDescriptor& file, const std::string& target,
     }
   }
   if (!acl.empty()) {
-    const std::string kept = acl_for_heir(acl, old, heir);
+    const std::string kept = acl_for_replacement(acl, old, replacement);
     // That sets the mode too.
     if (fsetxattr(file.get(), kAclAttribute, kept.data(), kept.size(), 0) == 0) return;
     if (errno != EINVAL) cannot_write(target, errno);

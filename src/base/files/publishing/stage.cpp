@@ -58,11 +58,11 @@ std::optional<OwnFolder> open_stage(const fs::path& path) {
 void clear_up_after_run(const fs::path& path) try {
   const std::optional<OwnFolder> stage = open_stage(path);
   if (!stage) return;
-  // The heir's datasets are older than this run's, so they must go in first.
-  if (const auto log = stage->open_if_present(kHeirLog, O_WRONLY))
+  // The finisher's datasets are older than this run's, so they must go in first.
+  if (const auto log = stage->open_if_present(kFinisherLog, O_WRONLY))
     TEMP_FAILURE_RETRY(flock(log->get(), LOCK_EX));
   if (std::ranges::none_of(stage->names(), is_note)) return remove_stage(path);
-  stage->remove(kHeirLog);
+  stage->remove(kFinisherLog);
   if (const auto shown = reveal_stage(path))
     fmt::print(stderr,
                "tessel: an earlier run was killed before it had added all its datasets to an HDF5 "
@@ -71,11 +71,11 @@ void clear_up_after_run(const fs::path& path) try {
 } catch (const std::runtime_error&) {
 }
 
-/// A run and its heir both keep the heir's log locked.
-bool has_lost_its_heir(const fs::path& path) try {
+/// A run and its finisher both keep the finisher's log locked.
+bool has_lost_its_finisher(const fs::path& path) try {
   const std::optional<OwnFolder> stage = open_stage(path);
   if (!stage || std::ranges::none_of(stage->names(), is_note)) return false;
-  const auto log = stage->open_if_present(kHeirLog, O_WRONLY);
+  const auto log = stage->open_if_present(kFinisherLog, O_WRONLY);
   // A run that is alive removes its notes before it lets go.
   return log && has_common_locks(*log) && flock(log->get(), LOCK_EX | LOCK_NB) == 0 &&
          std::ranges::any_of(stage->names(), is_note);
@@ -102,7 +102,7 @@ void remove_abandoned(const FileDescriptor& opened, const std::string& directory
     if (std::sscanf(name.c_str(), ".%*[a-z]-run.%x.%x.%d.", &boot, &space, &pid) != 3) continue;
     const bool is_gone = boot == own_boot() ? space == own_namespace() && pid > 0 &&
                                                   kill(pid, 0) < 0 && errno == ESRCH
-                                            : is_on_own_disk(opened) || has_lost_its_heir(path);
+                                            : is_on_own_disk(opened) || has_lost_its_finisher(path);
     if (is_gone) clear_up_after_run(path);
   }
   remove_cleared_asides(directory);

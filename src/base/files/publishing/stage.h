@@ -31,7 +31,7 @@ std::string name_while_aside(const std::string& aside, std::uint64_t stamp);
 class Stage {
  public:
   /// Makes the output's directory too, if need be. The first time in a directory, it clears up
-  /// after runs that were killed. It waits for their heirs (heir.h), and reveals
+  /// after runs that were killed. It waits for their finishers (finisher.h), and reveals
   /// any stage that still has notes.
   static Stage make(const job::StagedFile& file);
   static std::optional<Stage> find(const job::StagedFile& file);
@@ -56,8 +56,8 @@ class Stage {
   OwnFolder folder_;
 };
 
-/// What a stage holds for its heir (heir.h), which keeps the log locked.
-constexpr char kNoteEnding[] = ".note", kHeirLog[] = "why.txt";
+/// What a stage holds for its finisher (finisher.h), which keeps the log locked.
+constexpr char kNoteEnding[] = ".note", kFinisherLog[] = "why.txt";
 bool is_note(const std::string& name);
 
 // These do what they can, and report nothing.

@@ -51,7 +51,8 @@ void WorkerHost::load_checkpoint() {
   std::vector<checkpoint::Origin> origins =
       checkpoint::origins_in(directory_of(order_.copy), order_.from.epoch);
   for (const protocol::CopySource& source : order_.sources)
-    origins.push_back(checkpoint::bulk::origin_at(source.dock, {order_.from.epoch, source.tiles}));
+    origins.push_back(
+        checkpoint::bulk::origin_at(source.server, {order_.from.epoch, source.tiles}));
   copy_ = std::make_shared<checkpoint::OwedCopyReader>(checkpoint::read_copy(order_.copy),
                                                        order_.from, origins);
   images_ = stager_.load(copy_, order_.from, {own.begin, own.end});

@@ -1,4 +1,4 @@
-#include "cluster/launch/desk.h"
+#include "cluster/launch/client_disk.h"
 
 #include <future>
 #include <thread>
@@ -34,8 +34,8 @@ protocol::Memory recall_memory(const node::JobDirectory& directory) {
   return completed(directory.book().state(), directory);
 }
 
-Desk::Desk(net::Loop& loop, const node::JobDirectory& directory, life::Run run,
-           const protocol::JobTerms& job)
+ClientDisk::ClientDisk(net::Loop& loop, const node::JobDirectory& directory, life::Run run,
+                       const protocol::JobTerms& job)
     : directory_(directory),
       run_(run),
       saves_(job.saves),
@@ -53,7 +53,7 @@ Desk::Desk(net::Loop& loop, const node::JobDirectory& directory, life::Run run,
 }
 
 /// A user may empty the archive to make room, and the machines must go on using it.
-void Desk::tend_archive() {
+void ClientDisk::tend_archive() {
   if (directory_.is_lost() || std::exchange(is_tending_, true)) return;
   errands_.run([this, path = archive_](const net::Errands::Post& post) {
     try {
@@ -65,7 +65,7 @@ void Desk::tend_archive() {
   });
 }
 
-void Desk::remember(const protocol::Memory& memory, std::function<void(std::string)> then) {
+void ClientDisk::remember(const protocol::Memory& memory, std::function<void(std::string)> then) {
   writer_.run([=, this]() -> net::Callback {
     try {
       if (saves_) directory_.book().vote(run_, vote_, memory);
@@ -76,11 +76,11 @@ void Desk::remember(const protocol::Memory& memory, std::function<void(std::stri
   });
 }
 
-protocol::Unheard Desk::notes() {
+protocol::Unheard ClientDisk::notes() {
   return saves_ ? directory_.book().state().notes : protocol::Unheard{};
 }
 
-bool Desk::archive_may_lack(std::int64_t iteration) const {
+bool ClientDisk::archive_may_lack(std::int64_t iteration) const {
   if (archive_.empty() || iteration == 0) return false;
   std::packaged_task look([archive = checkpoint::Archive(archive_, tiles_), iteration] {
     return archive.latest().iteration < iteration;
@@ -94,7 +94,7 @@ bool Desk::archive_may_lack(std::int64_t iteration) const {
   }
 }
 
-void Desk::list_archive(
+void ClientDisk::list_archive(
     std::function<void(std::vector<protocol::CheckpointId>, std::string)> then) {
   errands_.run([then, path = archive_, tiles = tiles_](const net::Errands::Post& post) {
     try {

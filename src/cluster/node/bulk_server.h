@@ -13,14 +13,14 @@ namespace tessel::node {
 /// Accepts the connections of checkpoint/bulk.h. It serves fetches from the store by itself, a
 /// thread each, and hands deliveries on. A caller gets nothing but a descriptor until it has shown
 /// the token.
-class Dock {
+class BulkServer {
  public:
   using OnDelivery = std::function<void(const checkpoint::CopyName&, FileDescriptor, KeepLink)>;
 
-  Dock(net::Loop& loop, const std::string& host, net::PortRange ports, std::filesystem::path store,
-       OnDelivery on_delivery);
+  BulkServer(net::Loop& loop, const std::string& host, net::PortRange ports,
+             std::filesystem::path store, OnDelivery on_delivery);
 
-  const checkpoint::DockAddress& contact() const { return contact_; }
+  const checkpoint::BulkAddress& contact() const { return contact_; }
 
  private:
   struct Caller {
@@ -39,7 +39,7 @@ class Dock {
   std::filesystem::path store_;
   OnDelivery on_delivery_;
   FileDescriptor socket_;
-  checkpoint::DockAddress contact_;
+  checkpoint::BulkAddress contact_;
   std::list<Caller> callers_;  // The oldest first.
   net::Wait wait_;
 };

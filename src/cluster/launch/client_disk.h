@@ -11,10 +11,10 @@ namespace tessel::launch {
 protocol::Memory recall_memory(const node::JobDirectory& directory);
 
 /// The submitter's real disks, kept off the keeper's loop.
-class Desk final : public protocol::Desk {
+class ClientDisk final : public protocol::ClientDisk {
  public:
-  Desk(net::Loop& loop, const node::JobDirectory& directory, life::Run run,
-       const protocol::JobTerms& job);
+  ClientDisk(net::Loop& loop, const node::JobDirectory& directory, life::Run run,
+             const protocol::JobTerms& job);
 
   /// As it was found. That much is synced.
   const protocol::Memory& memory() const { return memory_; }

@@ -1,4 +1,4 @@
-#include "base/files/publishing/heir.h"
+#include "base/files/publishing/finisher.h"
 
 #include <fmt/core.h>
 #include <sys/file.h>
@@ -29,40 +29,42 @@ std::vector<job::Output> noted_writes(const OwnFolder& stage) {
 
 }  // namespace
 
-Heirs::Heir::Heir(const job::StagedFile& file, const std::string& job) : stage(Stage::make(file)) {
+Finishers::Finisher::Finisher(const job::StagedFile& file, const std::string& job)
+    : stage(Stage::make(file)) {
   int ends[2];
   if (::pipe2(ends, O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
   const FileDescriptor its_end(ends[0]);
   lifeline = FileDescriptor(ends[1]);
-  log = stage.folder().open(kHeirLog, O_WRONLY | O_CREAT);
+  log = stage.folder().open(kFinisherLog, O_WRONLY | O_CREAT);
   ::flock(log.get(), LOCK_EX | LOCK_NB);
-  process.emplace(Command{.words = {command_for_child(), kHeirWord, job, stage.folder().path()},
+  process.emplace(Command{.words = {command_for_child(), kFinisherWord, job, stage.folder().path()},
                           .life = Command::Life::detached,
                           .input_descriptor = its_end.get()},
                   log.get());
 }
 
-void Heirs::note(const job::Output& write) {
-  constexpr std::size_t kMostHeirs = 16;  // Each takes a process and four descriptors.
+void Finishers::note(const job::Output& write) {
+  constexpr std::size_t kMostFinishers = 16;  // Each takes a process and four descriptors.
   const auto has_room = [&] {
-    return heirs_.size() < kMostHeirs || heirs_.contains(write.file.stage);
+    return finishers_.size() < kMostFinishers || finishers_.contains(write.file.stage);
   };
   if (!has_room()) dismiss_those_without_notes();
   if (!has_room()) throw WorldError("too many folders have writes that are put off");
-  const Heir& heir = heirs_.try_emplace(write.file.stage, write.file, job_).first->second;
+  const Finisher& finisher =
+      finishers_.try_emplace(write.file.stage, write.file, job_).first->second;
   const std::string name =
       fmt::format("{:x}{}", hash_text(write.file.path + '\0' + write.dataset), kNoteEnding);
-  heir.stage.folder().replace(name, encoding::encode(write), Durability::cached);
+  finisher.stage.folder().replace(name, encoding::encode(write), Durability::cached);
   File& file = files_[write.file.path];
   file.last = write;
   file.notes.insert(name);
 }
 
-void Heirs::remove_notes(const File& file) const {
-  for (const std::string& name : file.notes) heirs_.at(file.last.file.stage).stage.remove(name);
+void Finishers::remove_notes(const File& file) const {
+  for (const std::string& name : file.notes) finishers_.at(file.last.file.stage).stage.remove(name);
 }
 
-void Heirs::forget_published(Publisher& publisher) {
+void Finishers::forget_published(Publisher& publisher) {
   std::erase_if(files_, [&](const auto& entry) {
     const bool is_published = publisher.has_published(entry.second.last);
     if (is_published) remove_notes(entry.second);
@@ -70,29 +72,29 @@ void Heirs::forget_published(Publisher& publisher) {
   });
 }
 
-void Heirs::dismiss_those_without_notes() {
+void Finishers::dismiss_those_without_notes() {
   std::set<std::string> needed;
   for (const auto& [path, file] : files_) needed.insert(file.last.file.stage);
-  for (auto& [name, heir] : heirs_) {
+  for (auto& [name, finisher] : finishers_) {
     if (needed.contains(name)) continue;
-    heir.process->signal(SIGKILL);
-    heir.process->wait();
-    heir.log.close();  // NFS would keep a file that is open, under a name of its own.
-    heir.stage.remove(kHeirLog);
+    finisher.process->signal(SIGKILL);
+    finisher.process->wait();
+    finisher.log.close();  // NFS would keep a file that is open, under a name of its own.
+    finisher.stage.remove(kFinisherLog);
   }
-  std::erase_if(heirs_, [&](const auto& heir) { return !needed.contains(heir.first); });
+  std::erase_if(finishers_, [&](const auto& finisher) { return !needed.contains(finisher.first); });
 }
 
-void Heirs::dismiss() {
+void Finishers::dismiss() {
   for (const auto& [path, file] : std::exchange(files_, {})) remove_notes(file);
   dismiss_those_without_notes();
 }
 
-void run_as_heir(const std::string& job, const std::string& stage) {
+void run_as_finisher(const std::string& job, const std::string& stage) {
   // A scheduler signals every process. This one ends by itself, soon after the run.
   for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGPIPE, SIGXFSZ})
     std::signal(number, SIG_IGN);
-  ::prctl(PR_SET_NAME, "tessel-heir");
+  ::prctl(PR_SET_NAME, "tessel-finisher");
   char byte = 0;
   if (TEMP_FAILURE_RETRY(::read(STDIN_FILENO, &byte, 1)) != 0) return;
 

@@ -1,4 +1,4 @@
-#include "cluster/node/dock.h"
+#include "cluster/node/bulk_server.h"
 
 #include <fcntl.h>
 #include <netinet/tcp.h>
@@ -12,8 +12,8 @@
 
 namespace tessel::node {
 
-Dock::Dock(net::Loop& loop, const std::string& host, net::PortRange ports,
-           std::filesystem::path store, OnDelivery on_delivery)
+BulkServer::BulkServer(net::Loop& loop, const std::string& host, net::PortRange ports,
+                       std::filesystem::path store, OnDelivery on_delivery)
     : loop_(loop),
       store_(std::move(store)),
       on_delivery_(std::move(on_delivery)),
@@ -25,14 +25,14 @@ Dock::Dock(net::Loop& loop, const std::string& host, net::PortRange ports,
   ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &seconds, sizeof seconds);
 }
 
-void Dock::accept() {
+void BulkServer::accept() {
   FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
   const bool crowded = socket ? callers_.size() >= net::most_strangers() : errno == EMFILE;
   if (crowded && !callers_.empty()) callers_.pop_front();
   if (socket) await_hello(std::move(socket));
 }
 
-void Dock::await_hello(FileDescriptor socket) {
+void BulkServer::await_hello(FileDescriptor socket) {
   auto caller = callers_.insert(callers_.end(), {std::move(socket)});
   try {
     caller->wait = loop_.while_readable(caller->socket.get(), [this, caller] { hear(caller); });
@@ -43,7 +43,7 @@ void Dock::await_hello(FileDescriptor socket) {
   hear(caller);
 }
 
-void Dock::hear(std::list<Caller>::iterator caller) {
+void BulkServer::hear(std::list<Caller>::iterator caller) {
   auto rest = std::as_writable_bytes(std::span(&caller->hello, 1)).subspan(caller->heard);
   ssize_t got = ::recv(caller->socket.get(), rest.data(), rest.size(), MSG_DONTWAIT);
   if (got < 0 && (errno == EAGAIN || errno == EINTR)) return;
@@ -55,11 +55,12 @@ void Dock::hear(std::list<Caller>::iterator caller) {
   callers_.erase(caller);
 }
 
-void Dock::admit(const checkpoint::bulk::Hello& hello, FileDescriptor socket) {
+void BulkServer::admit(const checkpoint::bulk::Hello& hello, FileDescriptor socket) {
   net::tune(socket);
   ::fcntl(socket.get(), F_SETFL, 0);  // The loop has made it non-blocking.
   if (hello.purpose == checkpoint::bulk::Purpose::deliver)
-    return on_delivery_(hello.copy, std::move(socket), std::bind_front(&Dock::await_hello, this));
+    return on_delivery_(hello.copy, std::move(socket),
+                        std::bind_front(&BulkServer::await_hello, this));
   std::thread([socket = std::move(socket), hello, file = store_ / hello.copy.file_name()] {
     try {
       const auto copy = checkpoint::read_copy(file);
