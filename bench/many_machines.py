@@ -64,13 +64,14 @@ def holder_of(address: Path) -> int | None:
     return int(pid[1]) if pid else None
 
 
-def hold_back(address: Path, slower: float, over: threading.Event) -> None:
+def hold_back(address: Path, slower: float, over: threading.Event, caught_at: dict[str, float]) -> None:
     """Stops that process whenever its main thread has had more than its share of a core, as a control group's `cpu.max` would."""
     while not (pid := holder_of(address)):
         if over.wait(0.005):
             return
     with suppress(OSError):  # It may end.
         paid_until, used = time.monotonic(), seconds_of(pid)
+        caught_at[address.name] = used
         while not over.wait(0.002):
             spent = seconds_of(pid) - used
             used += spent
@@ -98,8 +99,9 @@ def rehearse(tessel: Tessel, machines: int, patience: float, slower: float, only
 
     addresses = {role: tessel.directory / "job" / "addresses" / name for role, name in [("coordinator", "coordinator"), ("keeper", "client")]}
     has_started = threading.Event()
+    caught_at: dict[str, float] = {}
     for address in addresses.values() if slower > 1 else []:
-        threading.Thread(target=hold_back, args=(address, slower, has_started), daemon=True).start()
+        threading.Thread(target=hold_back, args=(address, slower, has_started, caught_at), daemon=True).start()
     used: dict[int, float] = {}
 
     def note_use() -> None:
@@ -120,6 +122,8 @@ def rehearse(tessel: Tessel, machines: int, patience: float, slower: float, only
         began, before = time.monotonic(), now
 
     phase("start", "started", 1)
+    if slower > 1:  # On a busy host it may find them late, or not at all.
+        print("held back only after:", *(f"{name} {1e3 * seconds / machines:.2f} ms" for name, seconds in caught_at.items()), flush=True)
     if only_starts:
         print("failures:", [event["what"] for event in events_in(events, "failed")])
         return

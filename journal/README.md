@@ -137,7 +137,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 |---|---|
 | [The recovery protocol](recovery-protocol.md) | Safety rests on the machines' own records. *etcd has since gone* |
 | [One design for the control plane](control-plane.md) | Routine messages go by the tree, alarms go straight, and nothing but epochs and majorities bears on safety |
-| [Starting thousands of machines](starting-thousands.md) | A pre-shared key, a quicker curve and fewer first heartbeats cut the coordinator's work to about a third. The curve gave most of it |
+| [Starting thousands of machines](starting-thousands.md) | A pre-shared key, a quicker curve and fewer first heartbeats cut the coordinator's work to about a third. The curve gave most of it. Ushers then took the handshakes away |
 | [Heartbeats and promises by the tree](relays.md) | A layer below the protocol numbers and bundles them, so a takeover needs no handshake with each machine |
 | [Survivors keep their tiles](survivors-keep-their-tiles.md) | A loss usually changes one seat, and a survivor makes half the syncs |
 | [Without etcd](without-etcd.md), [spares and saves](spares-and-saves.md) | A lost coordinator is replaced in a fixed order, and no save waits for a spare |
@@ -222,7 +222,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Other figures at 0.2.0](figures-at-0.2.0.md) | Reductions, the parts of an inversion, and ten untuned programs, against their twins |
 | [Separate machines](separate-machines.md) | What simulated machines had hidden |
 | [Scaling at 0.1.0](scaling-at-0.1.0.md) | The runs behind the earlier page on scaling |
-| [A model of the whole command](the-whole-command.md) | Counts and a replay put 0.3.0 at four minutes on 2,000 machines, most of it in opening files. It is now 83 s, and the disk decides |
+| [A model of the whole command](the-whole-command.md) | Counts and a replay put 0.3.0 at four minutes on 2,000 machines, most of it in opening files. It is now 70 s, and the disk decides. On 96 virtual machines it was too pessimistic |
 | [The file system at 64,000 workers](one-client-a-machine.md) | 117 requests for each worker became none; each byte is read once, and hashed as it is read or written |
 | [The fastest network](the-fastest-network.md) | Nodes prove a faster network before the coordinator moves the data to it |
 | [What real sites set](real-sites.md) | `ulimit`, control groups, and Slurm's inherited and hidden settings |

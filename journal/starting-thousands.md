@@ -76,6 +76,26 @@ Nodes that hear their coordinator now take turns, 32 a second in all. They also 
 
 What is left, by size: the handshake with each machine at a start; those requests, of which half open `keys/` and `addresses/` again and again; and each node's own 20 ms of loading libraries and reading the cores' topology.
 
+## The third round
+**Patience** (`protocol/patience.h`). Until a job of over 100 nodes first computes, a silence is borne for 20 s and half of the time that the start has taken, and heartbeats thin out likewise.
+With that alone, 250 machines started in 47 s at 1/128 of a core, which is the work's own time; before, they had not after 170. And 2,000 started in 8.0 s, at a load of 16.
+The simulator showed two flaws in the first form. A starved coordinator gets one tick for each turn of its loop, so its heartbeats must count the ticks that it has missed. And a failure before the first iteration ended the patience.
+
+**Ushers** (`protocol/ushering.h`). The client of a job of over 32 nodes leaves √N empty places among the addresses. A node reads one, and takes it if it is empty. Otherwise it asks that usher to name it, and is invited through it, just as by a relay at a takeover.
+So the coordinator still chooses every way, and the layer of relays needed one new function. A node used to judge a job's size by the addresses that it found, which would fail if all started at once.
+
+| For each machine, on one busy host | Before | With ushers |
+|---|--:|--:|
+| The coordinator's ms, of 200; of 2,000 | 1.0; 2.3 | 0.40 to 0.46; 1.1 |
+| The keeper's ms, of 2,000 | 0.76 | 0.08 |
+| Requests to the directory, also with fewer opens of `keys/` | 41 | 28 |
+
+Part of the 2.3 ms was a count over all machines for each machine, in the accounts, which only nodes that share their processors paid. With ushers 2,000 machines took 10.7 s at a load of 150, and were not timed on a calm host. Half of a simulated start's processor time is workers that yield while they wait for the others.
+Seed 10000000986 found two relays that each waited for the other to leave, one as a former usher. A relay now waits only for those to whom it has just passed the `End`.
+
+**It is still not shown that no load makes a start collapse.** At first a guest waited only 5 s, and then all called the keeper and the coordinator after all. With that, 250 had not started after 75 s at 1/128, nor after 600 s at 1/512, where the work should take 200; the host's load was 100 to 370.
+A guest now waits up to a minute for an usher that answers. That form has run only in the simulator, so **repeat `bench/many_machines.py 250 --slower 128`, and 512, on a calm host.** On a busy one it may catch the coordinator too late, and says how late: two runs of 3 and 5 s meant nothing.
+
 ## On separate machines
 **The question.** On one host 250 nodes starve one another, and a frozen process still acknowledges its packets. Do a start, a silent loss and a takeover stay quick when each node has a core and a kernel of its own,
 and when most of them are reached through [relays](relays.md)? The smallest cluster that shows it has several relays with full families: 250 machines of one core, for a few minutes.

@@ -76,6 +76,23 @@ The disk holds the iterations and saves together to 62 s. So 60 s needs a save o
 **A trap.** The first command of a program reads the inputs a little more, presumably to try its reductions' laws. That made a further worker seem to save nine requests, and the opens came to -11 s. A first run is now thrown away.
 `scale_counts.py files` has the same bias.
 
+## The third round
+The target of 60 s **is still missed, and only the saves can now decide it:** the other terms come to 52 s, and the disk holds iterations and saves together to 62.
+
+| Term | Before | Now | Limit | What moved it |
+|---|--:|--:|--:|---|
+| Start | 5.0 | 3.3 | 1.0 | [Ushers](starting-thousands.md#the-third-round): 1.1 s of the coordinator's, and 0.5 of requests |
+| Opens, reading, writing | 5.4 | 5.4 | 4.2 | |
+| Iterations | 43.9 | 43.1 | 30.1 | The nodes tick in step |
+| Saves | 17.6 | 18.5 | 0 | They take back what the iterations gain |
+| **In all** | **72.0** | **70.3** | **35.4** | |
+
+**The nodes' noise is now measured** (`noise.py`), where we had assumed 0.4 ms once a second. Beside 32 sleeping workers a node took 4 to 5 ms a second, in some 36 stretches of up to 0.5 ms at moments of its own. Among 2,000 machines every iteration would meet the longest.
+A node now ticks at whole tenths of the clock's seconds. About 3 ms a second then fall in step, and 13 stretches a second do not: mostly under 0.1 ms, the longest 0.16. We did not find what those are. Weak efficiency is 85% on Ethernet and 91% on InfiniBand.
+
+**What the next owner should do.** Of an iteration's 1.5 ms over its limit, 0.5 are the rays' four hops, which no sweep overlaps; 0.4 [uneven work](lodging-heavy-lines.md#the-two-targets-pull-apart); 0.2 the round; and 0.2 the halo's last part.
+The model still assumes 64 bytes a cell, which the present sweep undercuts. Time it on a machine of the assumed kind before lowering it.
+
 ## On separate machines
 **The question,** written before any machine was borrowed. Does the model predict the full-size job within a quarter: its placing, an iteration, a save, and a recovery from a kill and from silence?
 One host cannot hold 2e10 cells. They need 96 machines of 16 GB, and a spare. Surviving workers, relays and lodging have not run at that size either.

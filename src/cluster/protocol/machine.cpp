@@ -36,6 +36,7 @@ void Machine::take(const Peer& from, Message message) {
   if (auto* invitation = std::get_if<Invitation>(&message)) return answer(from, *invitation);
   if (auto* ping = std::get_if<Ping>(&message)) {
     lookout_.hear_from(from);
+    ushering_.hear_from(from);
     if (ping->answer) return member_.answered_ping(from);
     return world_.messenger.send(from, Ping{true, ping->sent_ns});
   }
@@ -141,6 +142,7 @@ void Machine::hear(const Heartbeat& heartbeat) {
   company_ = heartbeat.followers;
   client_ = heartbeat.reception.life;
   if (heartbeat.claim.working) last_heartbeat_ = heartbeat;
+  if (heartbeat.computing) ushering_.note_computing();
   if (heartbeat.computing) profile_.resigned.reset();
   world_.messenger.send(followed_.coordinator, member_.answer(heartbeat));
   if (stopping_) world_.messenger.send(followed_.coordinator, Stop{});

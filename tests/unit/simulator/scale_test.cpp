@@ -118,7 +118,7 @@ TEST(Scale, HundredsThatAwaitTheRestCostTheCoordinatorLittleAndStay) {
   EXPECT_EQ(cluster.events[Kind::failed], 0);
 }
 
-TEST(Scale, WithUshersTheCoordinatorAndTheClientTalkToFewAtTheStart) {
+TEST(Scale, WithUshersTheCoordinatorAndTheClientTalkToFewEvenAtASlowStart) {
   Rehearsal job(400, 2);
   job.cluster.network.hosts_an_usher = 20;
   std::map<Peer, std::set<Peer>> callers;
@@ -127,10 +127,27 @@ TEST(Scale, WithUshersTheCoordinatorAndTheClientTalkToFewAtTheStart) {
     referee(from, to, message);
     callers[to].insert(from.peer());
   };
+  job.cluster.client->freeze();
+  job.run_for(12s);
+  // Simulated ushers have asked nodes at random meanwhile, and those go on answering directly.
+  auto earlier = callers;
+  job.cluster.client->thaw();
   ASSERT_TRUE(job.await(Kind::saved));
-  EXPECT_LT(callers[job.cluster.hosts[job.coordinator()].node->peer()].size(), 120);
+  const Peer& coordinator = job.cluster.hosts[job.coordinator()].node->peer();
+  EXPECT_LT(callers[coordinator].size() - earlier[coordinator].size(), 120);
   EXPECT_LT(callers[job.cluster.client->peer()].size(), 40);
   EXPECT_EQ(job.cluster.events[Kind::failed], 0);
+}
+
+TEST(Scale, GuestsAreNamedAgainIfTheFirstCoordinatorDies) {
+  for (Time moment = 0ms; moment < 150ms; moment += 10ms) {
+    Rehearsal job(38, 2);
+    job.cluster.network.hosts_an_usher = 10;
+    while (job.coordinator() == std::ssize(job.cluster.hosts)) job.clock.step();
+    job.run_for(moment);
+    job.kill(job.coordinator());
+    EXPECT_TRUE(job.await(Kind::saved, 40s)) << moment.count();
+  }
 }
 
 TEST(Scale, TheGuestsOfAnUsherThatDiesOrSleepsFindTheCoordinator) {
