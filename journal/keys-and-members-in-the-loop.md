@@ -81,4 +81,4 @@ A long run of one key still goes into lanes, which decides bits. So the scalar l
 1. **Scans and stores as members.** A scan's result would be a local of the nest. Where tiles cut the lines, the one kernel can run once more for each scan, so nothing is compiled twice. The obstacle is that a reduction which follows a scan must then lose its lanes.
 2. A trip's other fixed costs are about 0.4 µs a step, with no cause above a twentieth. Keeping a loop's small temporaries from trip to trip would spare a fifth of that.
 3. A short row of unknown length costs 15 ns for its keys. A paged table, a mask and several `+=` to one array still go through columns.
-4. Kept `moments` are as they were: five fields for the twin's two. So are `moments` and `longest_run` in `--summaries`.
+4. Kept `moments` are as they were: five fields for the twin's two. `--summaries` has hardly moved: of eight cases on one process, only `longest_run` by keys gained more than an eighth. It was not timed against its twin on an idle machine.
