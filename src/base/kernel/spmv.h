@@ -6,7 +6,8 @@
 // they count elements of the short vectors that the loops are given. A panel is some lines with
 // majors near one another, in five formats, in this order:
 //
-//   CSR    a long line.
+//   CSR    a long line. It may begin with pairs of nonzeros whose minors are consecutive, and of
+//          which only the first is stored.
 //   DIA    8 lines with consecutive majors, each the last one shifted by one, as in a stencil. They
 //          are stored a step (one nonzero of each line) at a time, with one index a step.
 //   SELL   8 short lines of one length, a step at a time.
@@ -33,7 +34,9 @@ struct SellSlice {
 };
 
 struct CsrLine {
-  uint32_t length, major;
+  uint32_t length;
+  uint16_t major;
+  uint16_t paired_steps = 0;  // Of 8 nonzeros each.
 };
 
 struct Panel {
@@ -179,6 +182,7 @@ class PanelLoops {
   static constexpr size_t kBytesAhead = 2048;
   static constexpr bool kInFours = Steps::kTerms == Terms::products_of_doubles;
   typedef double Four __attribute__((vector_size(32), aligned(8), may_alias));
+  typedef double Two __attribute__((vector_size(16), aligned(8), may_alias));
   typedef double One __attribute__((may_alias));
 
   /// Of the next nonzeros, from the one at `first`.
@@ -301,8 +305,15 @@ class PanelLoops {
     }
   }
 
-  void along_line_in_fours(uint32_t length, const Vector* vector, One& sum) {
+  void along_line_in_fours(const CsrLine& line, const Vector* vector, One& sum) {
     Four ways{sum};
+    const uint32_t length = in_pairs(line, [&] {
+      TESSEL_EACH_LANE(k, 2) {
+        const Two low = *reinterpret_cast<const Two*>(vector + at_.minors[2 * k]);
+        const Two high = *reinterpret_cast<const Two*>(vector + at_.minors[2 * k + 1]);
+        ways += four_values(4 * k) * Four{low[0], low[1], high[0], high[1]};
+      }
+    });
     in_steps(length / 4 * 4, [&]<int kCount>() {
       TESSEL_EACH_LANE(k, kCount / 4) add_four_terms(ways, vector, 4 * k);
     });
@@ -316,11 +327,15 @@ class PanelLoops {
   void along_line(const CsrLine& line, const Vector* vector, State* states) {
     const size_t major = size_t(panel_.first_major) + line.major;
     if constexpr (kInFours)
-      return along_line_in_fours(line.length, vector, reinterpret_cast<One&>(states[major]));
+      return along_line_in_fours(line, vector, reinterpret_cast<One&>(states[major]));
     State ways[kWays];
     ways[0] = states[major];
     TESSEL_EACH_LANE(k, kWays - 1) steps_.identity(ways[k + 1]);
-    in_steps(line.length, [&]<int kCount>() {
+    const uint32_t length = in_pairs(line, [&] {
+      TESSEL_EACH_LANE(k, kLanes)
+      steps_.add(ways[k % kWays], at_.values[k], vector[at_.minors[k / 2] + size_t(k % 2)], major);
+    });
+    in_steps(length, [&]<int kCount>() {
       TESSEL_EACH_LANE(k, kCount)
       steps_.add(ways[k % kWays], at_.values[k], vector[at_.minors[k]], major);
     });
@@ -330,13 +345,38 @@ class PanelLoops {
 
   template <bool kPrefetches = true>
   void across_line(const CsrLine& line, const Vector element, State* states) {
-    in_steps<kPrefetches>(line.length, [&]<int kCount>() {
+    const uint32_t length = in_pairs<kPrefetches>(line, [&] { scatter_pairs(element, states); });
+    in_steps<kPrefetches>(length, [&]<int kCount>() {
       if constexpr (kInFours && kCount >= 4)
         scatter_in_fours<kCount>(reinterpret_cast<const One&>(element), states);
       else
         scatter<kCount>(at_.minors, panel_.first_minor, states,
                         [&](int) -> const Vector& { return element; });
     });
+  }
+
+  void scatter_pairs(const Vector& element, State* states) {
+    size_t at[kLanes];
+    TESSEL_EACH_LANE(k, kLanes) at[k] = at_.minors[k / 2] + size_t(k % 2);
+    if constexpr (kInFours) {
+      State* const sums = offset(states, panel_.first_minor);
+      TESSEL_EACH_LANE(k, kLanes / 2)
+      *reinterpret_cast<Two*>(sums + at[2 * k]) +=
+          *reinterpret_cast<const Two*>(at_.values + 2 * k) * reinterpret_cast<const One&>(element);
+    } else {
+      scatter<kLanes>(at, panel_.first_minor, states,
+                      [&](int) -> const Vector& { return element; });
+    }
+  }
+
+  /// Takes a line's pairs 4 at a time, and returns how many nonzeros are left.
+  template <bool kPrefetches = true>
+  uint32_t in_pairs(const CsrLine& line, auto step) {
+#pragma GCC unroll 1
+    for (uint32_t left = line.paired_steps; left > 0;
+         --left, advance<kPrefetches>(kLanes / 2, kLanes))
+      step();
+    return line.length - line.paired_steps * uint32_t(kLanes);
   }
 
   template <int kCount>

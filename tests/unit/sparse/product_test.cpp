@@ -211,6 +211,23 @@ TEST(Product, MeetsEveryFormatAmongTheAssortedMatrices) {
   });
 }
 
+TEST(Product, StoresOneIndexForTwoNeighboursInAWholeRow) {
+  // Each row has 12 pairs of neighbours, far apart.
+  const Matrix matrix =
+      random_matrix("pairs", {dense::Region::of({400, 20, 30, 40})}, 400 * 24, [](auto&, int i) {
+        return Key{i / 24, (i / 2 % 12 * 997 + i / 24 * 61) % 12000 * 2 + i % 2};
+      });
+  testing::run_workers({.workers = 1}, [&](Team& team) {
+    dense::Registry registry(team.tiles());
+    const FormatCounts counts =
+        Operator(team, matrix.distribute(team), registry, Policy::clustered).counts().formats;
+    EXPECT_LT(counts.bytes,
+              counts.nonzeros() * std::int64_t(sizeof(double) + sizeof(std::uint16_t)));
+  });
+  hash_of_products<double>({.workers = 2, .tiles = 3}, matrix, Policy::clustered);
+  hash_of_products<float>({.workers = 2, .tiles = 3}, matrix, Policy::clustered);
+}
+
 TEST(Product, GivesTheSameBitsThroughAggregators) {
   for (const Matrix& matrix : assorted_matrices()) {
     SCOPED_TRACE(matrix.name);

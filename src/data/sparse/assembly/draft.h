@@ -26,6 +26,7 @@ struct Line {
 struct PanelDraft {
   LargeVector<Line> lines;
   std::vector<std::size_t> starts{0};  // Of the panels among the lines, and last their end.
+  bool has_pairs = false;              // At the starts of its lines (neighbours.h).
   std::size_t strips = 1;              // So many panels in a row share their majors.
 
   std::size_t panels() const { return starts.size() - 1; }

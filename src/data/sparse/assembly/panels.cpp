@@ -20,7 +20,8 @@ constexpr std::uint32_t kLongLine = 24, kLongRun = 16;
 /// One panel's lines, sorted into formats. It is used again for each panel.
 class Formats {
  public:
-  explicit Formats(const Nonzeros& nonzeros) : minors_(nonzeros.minors.data()) {}
+  Formats(const Nonzeros& nonzeros, bool has_pairs)
+      : minors_(nonzeros.minors.data()), has_pairs_(has_pairs) {}
 
   void sort(std::span<const Line> lines) {
     for (std::vector<Line>& format : in_format) format.clear();
@@ -37,7 +38,17 @@ class Formats {
     deal_points();
     // Then the end of each loop can be predicted.
     radix_sort(csr, [](const Line& line) { return line.size; });
+    if (has_pairs_) radix_sort(csr, [&](const Line& line) { return paired_steps(line); });
     measure(lines);
+  }
+
+  /// Of a long line.
+  std::uint16_t paired_steps(const Line& line) const {
+    const std::uint32_t* const minors = minors_ + line.begin;
+    std::uint32_t paired = 0;
+    while (has_pairs_ && paired + 1 < line.size && minors[paired + 1] == minors[paired] + 1)
+      paired += 2;
+    return std::uint16_t(std::min<std::uint32_t>(paired / kLanes, UINT16_MAX));
   }
 
   Panel panel;  // Without its pointers.
@@ -122,6 +133,7 @@ class Formats {
   }
 
   const std::uint32_t* minors_;
+  bool has_pairs_;
   std::vector<Line> by_length_[kLongLine], spare_;
 };
 
@@ -129,7 +141,8 @@ void write_heads(const Formats& formats, char*& structure) {
   const auto major_of = [&](const Line& line) {
     return std::uint16_t(line.major - formats.panel.first_major);
   };
-  for (const Line& line : formats.csr) put(structure, CsrLine{line.size, major_of(line)});
+  for (const Line& line : formats.csr)
+    put(structure, CsrLine{line.size, major_of(line), formats.paired_steps(line)});
   for (std::size_t i = 0; i < formats.dia.size(); i += kLanes)
     put(structure, DiaBand{formats.dia[i].size, major_of(formats.dia[i])});
   for (std::size_t i = 0; i < formats.sell.size(); i += kLanes) {
@@ -145,7 +158,11 @@ void write_heads(const Formats& formats, char*& structure) {
 /// Calls `visit(first, count, indexed)` for the nonzeros in the order of storage. Only the first
 /// `indexed` of each call have their minors stored.
 void in_storage_order(const Formats& formats, auto visit) {
-  for (const Line& line : formats.csr) visit(line.begin, line.size, line.size);
+  for (const Line& line : formats.csr) {
+    const std::size_t paired = std::size_t{formats.paired_steps(line)} * kLanes;
+    for (std::size_t i = 0; i < paired; i += 2) visit(line.begin + i, 2, 1);
+    visit(line.begin + paired, line.size - paired, line.size - paired);
+  }
   for (const std::vector<Line>* abreast : {&formats.dia, &formats.sell})
     for (auto lines = abreast->begin(); lines != abreast->end(); lines += kLanes)
       for (std::size_t step = 0; step < lines->size; ++step)
@@ -187,8 +204,12 @@ void visit_panel(const Panel& panel, std::size_t bytes, const Panels::Visitor& v
     visit(panel.first_major + major, panel.first_minor + minor,
           std::exchange(at.values, at.values + bytes));
   };
-  for (const CsrLine& line : std::span(at.lines, panel.lines))
-    for (std::uint32_t i = 0; i < line.length; ++i) take(line.major, *at.minors++);
+  for (const CsrLine& line : std::span(at.lines, panel.lines)) {
+    const std::uint32_t paired = line.paired_steps * kLanes;
+    for (std::uint32_t i = 0; i < paired; at.minors += i++ % 2)
+      take(line.major, *at.minors + i % 2);
+    for (std::uint32_t i = paired; i < line.length; ++i) take(line.major, *at.minors++);
+  }
   for (const DiaBand& band : std::span(at.bands, panel.bands))
     for (std::uint32_t step = 0; step < band.length; ++step, ++at.minors)
       for (int k = 0; k < kLanes; ++k) take(band.major + k, *at.minors + k);
@@ -222,7 +243,7 @@ Panels::Panels(const Nonzeros& nonzeros, const PanelDraft& draft)
   const bool shares_values = std::equal(nonzeros.values.begin() + element_bytes_,
                                         nonzeros.values.end(), nonzeros.values.begin());
   char *structure = structure_.data(), *values = values_.data();
-  Formats formats(nonzeros);
+  Formats formats(nonzeros, draft.has_pairs);
   panels_.reserve(draft.panels());
   for (std::size_t p = 0; p < draft.panels(); ++p) {
     formats.sort(draft[p]);

@@ -7,6 +7,7 @@
 
 #include "base/radix_sort.h"
 #include "base/thresholds.h"
+#include "data/sparse/assembly/neighbours.h"
 #include "data/sparse/assembly/numbering.h"
 #include "data/sparse/assembly/strips.h"
 #include "data/sparse/assembly/transpose.h"
@@ -107,8 +108,12 @@ class Renumbering {
   explicit Renumbering(std::size_t count) : final_(count, kNone) {}
 
   void fix(std::uint32_t number, std::uint32_t final) { final_[number] = final; }
+  /// A number's first use then counts for all of its brick.
+  void keep_together(const Bricks& bricks) { bricks_ = &bricks; }
   void apply(std::uint32_t& number) {
     std::uint32_t& final = final_[number];
+    if (final == kNone && bricks_ != nullptr)
+      for (const std::uint32_t neighbour : bricks_->around(number)) final_[neighbour] = next_++;
     if (final == kNone) final = next_++;
     number = final;
   }
@@ -120,6 +125,7 @@ class Renumbering {
  private:
   static constexpr std::uint32_t kNone = UINT32_MAX;
   LargeVector<std::uint32_t> final_;
+  const Bricks* bricks_ = nullptr;
   std::uint32_t next_ = 0;
 };
 
@@ -228,12 +234,18 @@ Shard build_shard(const NonzeroPlacement& placement, TileId tile, EntryList home
                               for (std::uint32_t& number : alike) numbers.apply(number);
                               if (!by_rows) numbers.apply_to_minors(home_lines, at_home);
                             });
+  std::optional<Bricks> bricks;
+  if (!side && order == SlotOrder::first_use && !placement.columns->is_replicated())
+    bricks.emplace(columns.positions(), placement.columns->region().box());
   slots.columns =
       assign_slots(std::move(columns), *placement.columns, order, [&](Renumbering& numbers) {
+        if (bricks) numbers.keep_together(*bricks);
         for (const PanelDraft* draft : {&whole_rows, &cut_rows})
           numbers.apply_to_minors(*draft, of_displaced);
         if (by_rows) numbers.apply_to_minors(home_lines, at_home);
       });
+
+  if (bricks) put_pairs_first(whole_rows, of_displaced, slots.columns.count);
 
   std::vector<std::int64_t> interior =
       interior_blocks(home_lines, at_home, by_rows ? slots.columns : slots.rows, tile);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/copying.h"
+#include "base/errors.h"
 #include "base/rounding.h"
 #include "base/thresholds.h"
 
@@ -34,6 +35,8 @@ void for_each_line(const Panel& panel, auto visit) {
     value += values;
   };
   for (const CsrLine& line : std::span(heads.lines, panel.lines)) {
+    TESSEL_CHECK(line.paired_steps == 0,
+                 "only displaced rows have pairs, and those are not pruned");
     visit(kCsr, StoredLine{line.major, line.length, minor, value});
     advance(line.length, line.length);
   }
@@ -86,13 +89,15 @@ std::vector<StoredLine> cut_to_slices(std::vector<StoredLine>& lines) {
 using LinesByFormat = std::array<std::vector<StoredLine>, kFormats>;
 
 void write_heads(const LinesByFormat& lines, char*& structure) {
-  for (const StoredLine& line : lines[kCsr]) put(structure, CsrLine{line.length, line.major});
+  for (const StoredLine& line : lines[kCsr])
+    put(structure, CsrLine{line.length, std::uint16_t(line.major)});
   for (auto first = lines[kSell].begin(); first != lines[kSell].end(); first += kLanes) {
     SellSlice slice{.length = first->length};
     for (int k = 0; k < kLanes; ++k) slice.majors[k] = std::uint16_t(first[k].major);
     put(structure, slice);
   }
-  for (const StoredLine& run : lines[kDense]) put(structure, CsrLine{run.length, run.major});
+  for (const StoredLine& run : lines[kDense])
+    put(structure, CsrLine{run.length, std::uint16_t(run.major)});
   for (const StoredLine& point : lines[kCoo]) put(structure, std::uint16_t(point.major));
   if (lines[kCoo].size() % 2 != 0) put(structure, std::uint16_t{0});
 }
