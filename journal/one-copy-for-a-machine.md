@@ -1,5 +1,7 @@
 # What copying and waiting cost, and one copy of a vector for each machine
 
+Faces in place and one meeting were [built later](halos-beside-rounds.md), and so were [bricks and pairs](pairs-of-neighbours.md).
+
 **Problem.** Two fifths of an iteration of `rays` and `skew` lie outside the kernels, and [one more copy of the slots had cost 11%](stealing-chunks.md#what-it-points-to).
 So we set out to let a machine's workers share their data, and to meet once an iteration. We expected 20%.
 
