@@ -77,6 +77,8 @@ def make_inputs(directory, shape):
         dense[:, 1:] *= random.random((300, 4999)) < 0.002
     else:  # They live in clusters of rows.
         dense *= abs(np.arange(5000) - 16 * np.arange(300)[:, None]) < 400
+    if shape == "in pairs":  # The runs are too short to be stored as such.
+        dense *= random.random(dense.shape) < 0.7
     sparse.save_npz(directory / "A.npz", sparse.csr_matrix(dense))
     values = {"x": random.integers(-4, 5, 5000) * 1.0, "w": random.integers(-4, 5, 300) * 1.0}
     for name, array in values.items():
@@ -90,7 +92,7 @@ def test_meaning(tessel, case):
     program = tessel.write(f"{DECLARATIONS}for trip in 0..2 {{\n{statement}\n}}\noutput result = {result} + 0")
     explained = tessel("explain", program).stdout
     assert "the product with" in explained and ("in one reading" in explained) == (case == "residual")
-    for shape in "few", "many":
+    for shape in "few", "many", "in pairs":
         expected = eval(meaning, {"np": np, **make_inputs(tessel.directory, shape)})
         for name, options in dict(one=["-n", 1], two=["-n", 2, "--tiles", 5], five=["-n", 5]).items():
             tessel("run", program, "--output", name, *options)
