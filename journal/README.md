@@ -44,6 +44,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [A loop IR](loop-ir.md) | Loops are optimised as instructions, where they had been pasted together as strings |
 | [Remembered rows, and four cliffs](remembered-rows.md) | Long calls that ignore an index, loops over rows, ragged rows, and look-ups in large tables |
 | [Fetching only the rows that are read](fetching-only-the-rows-read.md) | A look-up in a table that changes sends 7 MB in place of 13 GB |
+| [One sweep for any table](one-sweep-for-any-table.md) | The runtime chooses between a machine's shared copy and a search, so a look-up has no versions |
 | [Straight code](straight-code.md) | Branches removed in the loop IR, interiors without border tests, and equivalent spellings |
 | [Computing a nest's dependences](computed-dependences.md) | Tables are filled on all the tiles, in any direction; stores to an index's own rows; rays go to their tables |
 | [Recompiling after an edit](recompiling-after-an-edit.md) | A new `print` compiles 7 kernels in place of 479 |
@@ -161,6 +162,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | Entry | Outcome |
 |---|---|
 | [Starting jobs](starting-jobs.md), [wire-up](wire-up.md) | The submitter may die, and no machine hears about every other |
+| [A quicker start](a-quicker-start.md) | Where the 19 ms of an empty command went; hwloc is gone |
 | [One supervisor](one-supervisor.md) | Nodes and local runs watch workers with the same code, and Asio does the TLS |
 | [One ledger of facts](ledger.md) | A job's directory is a set of facts that never change, and the simulator runs the code that keeps it |
 | [Tunables](tunables.md) | A change takes effect after every line and file that is already known, and restarts the workers |

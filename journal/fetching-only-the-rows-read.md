@@ -1,6 +1,6 @@
 # Fetching only the rows that are read
 
-The first design is described first. [Packed rows](#packed-rows) replaced it.
+The first design is described first. [Packed rows](#packed-rows) replaced it, and [one sweep for any table](one-sweep-for-any-table.md) ended the versions.
 
 ## The problem
 A program compared each of 60,000 rows of 256 numbers with eight rows near it: `sum[f in Features]((sound[one[k], f] - sound[other[k], f])^2)`.

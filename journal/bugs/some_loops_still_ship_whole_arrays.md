@@ -1,4 +1,4 @@
-# Three kinds of loop still get whole copies of arrays of which they need little (open)
+# Three kinds of loop still get whole copies of arrays of which they need little
 
 **Showed.** A loop that follows 3,000 links from one index, a function that fills a band of a vast matrix, or one in a reduction inside a reduction, gives every process the whole array. The results are right.
 
@@ -11,6 +11,8 @@ the rest of the statement would run on the zeros that stand in for missed elemen
 A call in a reduction inside a reduction took copies on any number of processes, since the version that joins the two cannot fetch: 48 MB for each of 4, in six trips. That version is now chosen only where copies will do.
 It costs an array for the inner results. The test's third case still takes copies, rightly: its calls' results would be 16 MB a tile, and the copies are 12.8.
 
-**Test.** `test_not_even_these_take_a_whole_copy` in `tests/at_scale/test_fetched_tables.py`, expected to fail. `test_a_call_in_a_reduction_inside_a_reduction_fetches` shows the fix.
+**Then** [one sweep for any table](../one-sweep-for-any-table.md) cured the band and the nested reduction, since a search stores no results. A very long chain still takes a copy, which costs less than its rounds: that is a choice, and the manual says so. The copy is now one for each machine.
+
+**Test.** `test_no_loop_that_needs_little_takes_a_whole_copy` and `test_a_very_long_chain_of_reads_ends_on_whole_copies` in `tests/at_scale/test_fetched_tables.py`.
 
 **Found by** work on the review's bugs: a fix, an attack on one, or a further search. Which was not recorded.

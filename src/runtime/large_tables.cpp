@@ -71,9 +71,9 @@ void LargeTables::open(std::span<Instance* const> arrays, std::span<kernel::View
   const bool takes_copies = std::exchange(owes_copies_, false) && !has_changed;
   for (auto& [operand, table] : tables_) {
     if (takes_copies && table.reach.may_rent) table.reach.way = TableReach::Way::shared;
-    make_ready(operand, table);
     is_searching_ |= table.is_searched();
   }
+  make_ready();
   if (!is_searching_) return;
   if (forms_.empty())
     for (const auto& [usual, other] : sweep_.search.value().kernels)
@@ -85,22 +85,26 @@ void LargeTables::open(std::span<Instance* const> arrays, std::span<kernel::View
   make_finders();
 }
 
-void LargeTables::make_ready(std::uint32_t operand, Table& table) {
-  const Instance& array = *table.array;
-  dense::Patch patch = dense::Patch::packed(nullptr, table.reach.box, array.format.element_bytes);
-  if (table.is_searched()) {
-    table.found.refresh(worker_.team, array);
-  } else {
-    if (!table.copy) {
-      start_afresh(table.found);
-      table.copy.emplace(worker_.team, array.dense.value(), table.reach.box,
-                         sweep_.operands[operand].name);
+void LargeTables::make_ready() {
+  std::vector<dense::SharedCopy::Use> copies;
+  for (auto& [operand, table] : tables_) {
+    const Instance& array = *table.array;
+    dense::Patch patch = dense::Patch::packed(nullptr, table.reach.box, array.format.element_bytes);
+    if (table.is_searched()) {
+      table.found.refresh(worker_.team, array);
+    } else {
+      if (!table.copy) {
+        start_afresh(table.found);
+        table.copy.emplace(worker_.team, array.dense.value(), table.reach.box,
+                           sweep_.operands[operand].name);
+      }
+      copies.push_back({*table.copy, array.dense.value()});
+      patch = table.copy->patch();
     }
-    table.copy->refresh(array.dense.value());
-    patch = table.copy->patch();
+    const kernel::View view = view_of(patch, table.reach.positions);
+    for (std::size_t i = operand; i < views_.size(); i += sweep_.operands.size()) views_[i] = view;
   }
-  const kernel::View view = view_of(patch, table.reach.positions);
-  for (std::size_t i = operand; i < views_.size(); i += sweep_.operands.size()) views_[i] = view;
+  dense::SharedCopy::refresh(worker_.team, copies);
 }
 
 void LargeTables::make_finders() {
@@ -227,9 +231,9 @@ void LargeTables::search(std::uint32_t stage, const std::function<void(bool)>& t
         table.reach.way = TableReach::Way::shared;
       else if (votes[i] != 0)
         has_forgotten |= table.found.ask_for(missed[i], pass == 0);
-      make_ready(operand, table);
       ++i;
     }
+    make_ready();
     make_finders();
   }
 }

@@ -65,7 +65,7 @@ class LargeTables {
     std::int64_t useful = 0, in_vain = 0;     // Look-ups.
   };
 
-  void make_ready(std::uint32_t operand, Table& table);
+  void make_ready();
   void make_finders();
   void begin_trial(int pass);
   std::vector<std::int64_t> missed_of(std::uint32_t operand) const;

@@ -263,7 +263,7 @@ void PickedRows::plan(collectives::Team& team, const dense::Array& table,
     else
       inspect(team, table);
   }
-  if (copy_) copy_->refresh(table);
+  if (copy_) dense::SharedCopy::refresh(team, std::array{dense::SharedCopy::Use{*copy_, table}});
 }
 
 void PickedRows::start(const dense::Array& table) {

@@ -80,7 +80,7 @@ TableReach reach_of(Worker& worker, const plan::Sweep& sweep, const plan::Search
       array.layout ? array.layout : worker.instances.registry().layout_of(array.region);
   const collectives::Team& team = worker.team;
   const double all = volume_of(reach.box);
-  if (all <= double(plan::small_table()) || layout->is_replicated() ||
+  if ((all <= double(plan::small_table()) && !are_copies_local(team)) || layout->is_replicated() ||
       (team.tiles() == 1 && array.region.box().contains(reach.box)))
     return {};
 
@@ -112,7 +112,7 @@ TableReach reach_of(Worker& worker, const plan::Sweep& sweep, const plan::Search
   } else if (by_tile < shared) {
     if (table.look_ups == 0 || by_tile <= 2 * reads) return {};
     reach.may_copy = reach.may_rent = false;
-  } else if (shared <= reads / 2 || (table.look_ups == 0 && all <= 4.0 * plan::small_table())) {
+  } else if (table.look_ups > 0 ? shared <= reads / 2 : all <= 4.0 * plan::small_table()) {
     reach.way = Way::shared;
   }
   return reach;

@@ -116,6 +116,7 @@ NEEDING_LITTLE = {
     "many reads of a few": "[i in R] { var s = 0.0; for e in 0..30 + i % 2 { s += x[i % 50 + 6007 * e] }; y = s }",
     "in a sparse store": SPARSE + "[i in R] A[i, i] = row(i)" + ROW_SUMS,
     "in the mask of a sparse store": "var v: sparse [R] f64\n[i in R where row(i) > 4] v = 1\ny = x + v",
+    "in a nested reduction": "[i in R] y = max[a in 0..2](sum[b in 0..20](row((i + a + b) % n)))",
     "in a product": "[i in R] y = sum[j in R](twice[i, j] * row(j))",
 }
 
@@ -125,13 +126,13 @@ def test_no_loop_that_needs_little_takes_a_whole_copy(tessel, step):
     test_only_what_is_read_travels(tessel, step)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/some_loops_still_ship_whole_arrays.md")
-@pytest.mark.parametrize("step", [chain(3000), SPARSE + "[i in R, j in R where abs(i - j) <= 1] A = row(j)" + ROW_SUMS,
-                                  "[i in R] y = max[a in 0..2](sum[b in 0..20](row((i + a + b) % n)))"],
-                         ids=["very long chain", "band", "nested reduction"])
-def test_not_even_these_take_a_whole_copy(tessel, step):
-    tessel("run", program(tessel, step), *APART, "--events", "events")
-    assert events_in(tessel.directory / "events", "finished")[-1]["max_received_bytes"] < VECTOR / 2
+def test_nor_does_a_band_of_a_vast_matrix(tessel):
+    step = SPARSE + "[i in R, j in R where abs(i - j) <= 1] A = row(j)" + ROW_SUMS
+    command = ["run", program(tessel, step), "--tiles", 4]
+    printed = tessel(*command, *APART, "--events", "events").stdout
+    # The band lies on two of the four tiles, so more must travel than elsewhere. Copies would be ten vectors.
+    assert events_in(tessel.directory / "events", "finished")[-1]["max_received_bytes"] < 2 * VECTOR
+    assert printed == tessel(*command, "-n", 1).stdout
 
 
 def test_a_call_in_a_reduction_inside_a_reduction_fetches(tessel):

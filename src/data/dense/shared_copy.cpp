@@ -68,17 +68,29 @@ void SharedCopy::plan(const Array& array) {
   transfer_.emplace(team_, array.layout(), array.format(), requests, &census_);
 }
 
-void SharedCopy::refresh(const Array& array) {
-  if (!is_filled_ || version_ != array.version() || version_ == 0 ||
-      border_ != array.format().border_value) {
-    seal_.open();
-    if (shared_ && is_filled_) collectives::barrier(team_);  // Others may still be reading.
-    fill(array);
-    if (shared_) collectives::barrier(team_);
-    is_filled_ = true;
-    version_ = array.version();
-    border_ = array.format().border_value;
+bool SharedCopy::shows(const Array& array) const {
+  return version_ != 0 && version_ == array.version() && border_ == array.format().border_value;
+}
+
+void SharedCopy::refresh(collectives::Team& team, std::span<const Use> uses) {
+  std::vector<const Use*> stale;
+  bool are_shared = false, may_be_read = false;
+  for (const Use& use : uses) {
+    if (use.copy.shows(use.array)) continue;
+    stale.push_back(&use);
+    use.copy.seal_.open();
+    are_shared |= bool(use.copy.shared_);
+    may_be_read |= use.copy.shared_ && use.copy.is_filled_;
   }
+  if (may_be_read) collectives::barrier(team);
+  for (const Use* use : stale) use->copy.start_filling(use->array);
+  for (const Use* use : stale)
+    if (SharedCopy& copy = use->copy; copy.transfer_) copy.transfer_->finish({&copy.patch_, 1});
+  if (are_shared) collectives::barrier(team);
+  for (const Use& use : uses) use.copy.note_use();
+}
+
+void SharedCopy::note_use() {
   seal_.use(name_, [this](Flat& flat) {
     const std::size_t seat = shared_ ? team_.endpoint().seat() : 0;
     const std::size_t first = all_.size() * seat / sharers_;
@@ -86,16 +98,15 @@ void SharedCopy::refresh(const Array& array) {
   });
 }
 
-void SharedCopy::fill(const Array& array) {
+void SharedCopy::start_filling(const Array& array) {
+  is_filled_ = true;
+  version_ = array.version();
+  border_ = array.format().border_value;
   if (array.format().border == Border::constant && (!shared_ || team_.endpoint().seat() == 0))
     for (char* element = reinterpret_cast<char*>(all_.data()); element != patch_.at(box_.low);
          element += array.element_bytes())
       std::memcpy(element, array.format().border_value.data(), array.element_bytes());
-  if (transfer_) {
-    transfer_->start(array, {&patch_, 1});
-    transfer_->finish({&patch_, 1});
-    return;
-  }
+  if (transfer_) return transfer_->start(array, {&patch_, 1});
   for (const Tile& tile : array.tiles()) copy(tile.patch, patch_, intersection(tile.box, box_));
 }
 

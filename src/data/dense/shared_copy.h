@@ -21,8 +21,14 @@ class SharedCopy {
   SharedCopy(collectives::Team& team, const Array& array, const Box& box, const std::string& name,
              std::int64_t margin = 0);
 
-  /// Comes before each use, and does nothing if the array has not changed. Collective.
-  void refresh(const Array& array);
+  struct Use {
+    SharedCopy& copy;
+    const Array& array;
+  };
+  /// Comes before each use. It does nothing for arrays that have not changed, and the workers meet
+  /// twice for all the others together. Collective.
+  static void refresh(collectives::Team& team, std::span<const Use> uses);
+
   /// In row-major order without gaps.
   const Patch& patch() const { return patch_; }
   /// This worker's part of the memory.
@@ -30,7 +36,9 @@ class SharedCopy {
 
  private:
   void plan(const Array& array);
-  void fill(const Array& array);
+  bool shows(const Array& array) const;
+  void start_filling(const Array& array);
+  void note_use();
 
   collectives::Team& team_;
   Box box_;
