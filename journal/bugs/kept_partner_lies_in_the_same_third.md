@@ -9,3 +9,6 @@
 **Fix.** A pair that three whole machines can cover now outweighs all that fall short only by a fraction (`protocol/failure_domains.cpp`).
 
 **Test.** `NoWishPutsBothCopiesInOneThirdWhereEveryPairFallsShortByAFraction` in `tests/unit/simulator/seating_test.cpp`.
+
+**A second case,** `tessel-simulator uneven 10000000189`: a third of the machines were slow, and were left out of the line on which the distance was measured. They now count (`SuspectsCountInTheLineOfWhichAThirdMayBeLost`).
+No slow machine is seated for the distance's sake, so the healthy ones must span two thirds of the line.

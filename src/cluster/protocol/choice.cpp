@@ -350,8 +350,11 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
 
   Machines usable;
   for (const Candidate& one : Candidates(fit.all).first(fit.holders)) usable.push_back(one.profile);
-  auto seating =
-      seat_machines(job, now.epoch, usable, choice.sources, now.coordinator, now.last_resorts);
+  Machines suspects;
+  for (const Candidate& one : Candidates(fit.all).subspan(fit.holders))
+    suspects.push_back(one.profile);
+  auto seating = seat_machines(job, now.epoch, usable, choice.sources, now.coordinator,
+                               now.last_resorts, suspects);
   if (!seating && now.may_shrink && std::ssize(usable) >= 2) {
     JobTerms smaller = job;
     smaller.machines = std::ssize(usable);

@@ -161,7 +161,7 @@ bool natural_less(const std::string& one, const std::string& other) {
 void put_in_line(Machines& machines) { std::ranges::sort(machines, comes_before); }
 
 Machines choose_holders(const Machines& machines, int count, const Peer& favourite,
-                        const std::set<Peer>& survivors) {
+                        const std::set<Peer>& survivors, const Machines& suspects) {
   Machines line = machines;
   put_in_line(line);
   std::vector<Machines> choices{{machines.begin(), machines.begin() + count}};  // The best first.
@@ -179,6 +179,8 @@ Machines choose_holders(const Machines& machines, int count, const Peer& favouri
   }
   choices.push_back(spread);
   for (Machines& choice : choices) choice = balanced(std::move(choice), line);
+  line = joined(std::move(line), suspects);
+  put_in_line(line);
   const Machines& safest = *std::ranges::min_element(
       choices, {}, [&](const Machines& choice) { return exposure(choice, line); });
   if (survivors.empty() || &safest == &choices.front()) return safest;

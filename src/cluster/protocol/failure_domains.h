@@ -28,8 +28,9 @@ void put_in_line(Machines& machines);
 /// The first `count` of `machines`, unless another choice is less likely to lose both copies of a
 /// tile with one domain, or with a contiguous third of the line. That choice includes `favourite`
 /// if it is as safe so. It includes the `survivors` among the first if other spares make that safe.
+/// The `suspects` are not chosen, but they are part of the line.
 Machines choose_holders(const Machines& machines, int count, const Peer& favourite,
-                        const std::set<Peer>& survivors = {});
+                        const std::set<Peer>& survivors = {}, const Machines& suspects = {});
 
 /// For each holder, the index of the holder that keeps the second copy of its tiles.
 std::vector<int> choose_partners(const Machines& holders);

@@ -128,7 +128,7 @@ int machines_needed(const JobTerms& job) { return std::max(job.machines, job.sav
 
 std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines machines,
                                      std::span<const CopySource> sources, const Peer& coordinator,
-                                     const std::set<Peer>& last_resorts) {
+                                     const std::set<Peer>& last_resorts, const Machines& suspects) {
   const int count = std::min<int>(machines.size(), machines_needed(job));
   if (count < (job.saves ? 2 : 1)) return std::nullopt;
   put_in_line(machines);
@@ -148,9 +148,9 @@ std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines 
   const bool others_suffice =
       std::ssize(others) >= count && !last_resorts.contains(others[count - 1]->peer);
   Machines holders =
-      choose_holders(others_suffice ? others : machines, count, favourite, survivors);
+      choose_holders(others_suffice ? others : machines, count, favourite, survivors, suspects);
   if (others.size() < machines.size() && !crowded_domain(holders).empty())
-    holders = choose_holders(machines, count, favourite, survivors);
+    holders = choose_holders(machines, count, favourite, survivors, suspects);
   put_in_line(holders);
   put_holders_first(holders, sources);
   const auto workers = deal(job, holders, std::min(count, job.machines));
@@ -163,8 +163,10 @@ std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines 
                 .fan_out = job.fan_out};
   for (int seat = 0; seat < count; ++seat)
     roster.add(*holders[seat], seat < std::ssize(*workers) ? (*workers)[seat] : 0);
+  Machines all = machines;
+  all.insert(all.end(), suspects.begin(), suspects.end());
   const std::vector<int> partners =
-      choose_partners(holders, machines, guards_with_copies(roster, sources));
+      choose_partners(holders, all, guards_with_copies(roster, sources));
   for (int seat = 0; seat < count; ++seat) {
     roster.seats[seat].partner = partners[seat];
     roster.seats[partners[seat]].ward = seat;

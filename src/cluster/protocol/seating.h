@@ -22,9 +22,11 @@ struct Seating {
 /// Every save passes through the coordinator, and its loss ends the epoch. So it is a holder, even
 /// if tiles must move to it, unless that would bring their two copies too near each other. But that
 /// of a large job is the last to be given a vacant seat. The `last_resorts` are holders only if the
-/// others are too few, or the copies are safer so.
+/// others are too few, or the copies are safer so. The `suspects` get no seat, but count in the
+/// line.
 std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines machines,
                                      std::span<const CopySource> sources, const Peer& coordinator,
-                                     const std::set<Peer>& last_resorts = {});
+                                     const std::set<Peer>& last_resorts = {},
+                                     const Machines& suspects = {});
 
 }  // namespace tessel::protocol

@@ -35,6 +35,21 @@ TEST(Seating, NoWishPutsBothCopiesInOneThirdWhereEveryPairFallsShortByAFraction)
   }
 }
 
+TEST(Seating, SuspectsCountInTheLineOfWhichAThirdMayBeLost) {
+  std::deque<NodeProfile> profiles;
+  Machines suspects, trusted;
+  for (int i = 0; i < 15; ++i) {
+    const std::string name = std::to_string(i);
+    (i < 5 ? suspects : trusted)
+        .push_back(&profiles.emplace_back(NodeProfile{.peer = name, .name = name}));
+  }
+  const JobTerms job{.processes = 8, .tiles = 8, .machines = 8};
+  const Roster roster = seat_machines(job, {}, trusted, {}, "5", {}, suspects)->roster;
+  const auto place = [&](int seat) { return std::stoi(roster.seats.at(seat).name); };
+  for (int seat = 0; seat < roster.holders; ++seat)
+    EXPECT_GE(std::abs(place(seat) - place(roster.partner_of(seat))), 5);
+}
+
 TEST(Seating, ALossMovesLittleMoreThanTheTwoSharesThatWereLost) {
   std::mt19937 random(1);
   for (int count : {2, 3, 4, 5, 6, 7, 8, 9, 16, 33, 136, 500}) {
