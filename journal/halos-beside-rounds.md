@@ -43,6 +43,8 @@ The threaded prototype has a sweep of 33 us, no small steps, and a histogram tha
 | Without the early prefetch | 0.97, 0.99, 0.94, 0.93 | 0.95, 0.93 |
 | **With 4** | **0.90, 0.95, 0.94, 0.91** | **0.92, 0.89** |
 
+On `skew` the halo's part of this took 1.04 and 0.96, and on `rays` 1.05 and 1.06, from only 20 turns each. `grid` was not timed.
+
 We had expected 0.75. The parts hide one another less than we thought, but get in one another's way: a worker that is sending a lane for 14 us is late for its seam.
 
 ## Built, and lost
