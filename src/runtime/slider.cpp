@@ -17,6 +17,14 @@ Box box_for(const plan::Skew& skew, const Margins& ghosts, const Binding& bindin
   return box;
 }
 
+void aim_at_lead(kernel::Block& block, const dense::Blocks& blocks, std::int64_t number,
+                 const plan::Offsets& ahead) {
+  if (number + 1 == blocks.count()) return;
+  dense::Point low, high;
+  blocks.get_bounds(number + 1, low.data(), high.data());
+  for (int d = 0; d < blocks.box().rank; ++d) block.to_lead[d] = low[d] + ahead[d] - block.low[d];
+}
+
 bool skew_block(const kernel::Block& block, const Box& tile, const plan::Offsets& ahead,
                 const Box& box, kernel::Block& moved) {
   for (int d = 0; d < tile.rank; ++d) {
@@ -43,6 +51,7 @@ Box skew_box(const Box& part, const Box& tile, const plan::Offsets& ahead, const
 
 Slider::Slider(Worker& worker, const plan::Sweep& sweep) : worker_(worker), sweep_(sweep) {
   for (const plan::Stage& stage : sweep.stages) {
+    if (stage.skew.on_ghosts) ahead_on_ghosts_ = stage.skew.ahead;
     std::vector<kernel::BlockKernel>& kernels = kernels_.emplace_back();
     for (const plan::Action& action : stage.stores) {
       const auto* compute = std::get_if<plan::Compute>(&action);
@@ -118,10 +127,10 @@ void Slider::replay(const DryTrip& trip, Replayer& replayer, bool is_first,
   const int tile = share.tile - worker_.team.own_tiles().begin;
   kernel::Block block{.columns = workspace.columns.data()}, moved = block;
   const std::int64_t first = strip_.first + layer * strip_.blocks_in_layer;
-  block.to_lead[0] = is_first ? reach_ + strip_.thickness : 0;
   windows_.begin_trip(is_first);
   for (std::int64_t number = first; number < first + strip_.blocks_in_layer; ++number) {
     share.blocks.get_bounds(number, block.low, block.high);
+    if (is_first && ahead_on_ghosts_) aim_at_lead(block, share.blocks, number, *ahead_on_ghosts_);
     for (std::uint32_t stage = 0; stage < sweep_.stages.size(); ++stage) {
       const plan::Stage& planned = sweep_.stages[stage];
       if (planned.stores.empty() ||

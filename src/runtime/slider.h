@@ -61,6 +61,7 @@ class Slider {
   std::vector<std::vector<kernel::BlockKernel>> kernels_;  // For each stage's `stores`.
   Windows windows_{sweep_};
   std::array<Replayer, Cores::kMostNesting> replayers_;
+  std::optional<plan::Offsets> ahead_on_ghosts_;
   Strip strip_;
   std::int64_t reach_ = 0;
   std::int64_t lead_ = 0;  // The layers by which each trip is replayed ahead of the next.
@@ -70,6 +71,10 @@ class Slider {
 /// All that a stage runs on during the pass, if the arrays that it stores have these ghosts.
 dense::Box box_for(const plan::Skew& skew, const Margins& ghosts, const Binding& binding,
                    const Binding::Share& share);
+
+/// Sets kernel::Block::to_lead for block `number`, if the stage on ghosts runs so far `ahead`.
+void aim_at_lead(kernel::Block& block, const dense::Blocks& blocks, std::int64_t number,
+                 const plan::Offsets& ahead);
 
 /// Moves a block of `tile` ahead, within `box`. Those at the tile's edges stretch to the box's, so
 /// that together they cover it. Returns whether anything is left.

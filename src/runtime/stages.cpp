@@ -330,10 +330,9 @@ void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
   for (std::int64_t number = share.blocks.first_of_slab(slab); number < end; ++number) {
     share.blocks.get_bounds(number, block.low, block.high);
     if (slide_) slider_of(workspace).before_block(*slide_, binding, share, number, workspace);
-    if (meets_memory && lead_ && !block.is_cached && number + 1 < share.blocks.count()) {
-      share.blocks.get_bounds(number + 1, moved.low, moved.high);
-      for (int d = 0; d < sweep_.rank; ++d)
-        block.to_lead[d] = moved.to_lead[d] = moved.low[d] + (*lead_)[d] - block.low[d];
+    if (meets_memory && lead_ && !block.is_cached) {
+      aim_at_lead(block, share.blocks, number, *lead_);
+      std::copy_n(block.to_lead, sweep_.rank, moved.to_lead);
     }
     for (std::size_t i = 0; i < pass.size(); ++i) {
       if (!pass[i].runs) continue;
