@@ -107,8 +107,8 @@ def test_bands_change_no_bit(tessel, seed):
         assert numbers[0] == pytest.approx(numbers[1], rel=1e-9)
 
 
-def test_what_bands_store_is_saved(tessel, monkeypatch):
-    monkeypatch.setenv("TESSEL_LOW_THRESHOLDS", "1")
+def test_what_bands_store_is_saved(tessel):
+    tessel.environment["TESSEL_LOW_THRESHOLDS"] = "1"
     path = tessel.write("""param trips = 1
 region R = [0..40]; region C = [0..9]
 var g: [R, C] int; var r: [R] int

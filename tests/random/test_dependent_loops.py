@@ -93,9 +93,9 @@ print total, sum[(i, j, k) in Box]((a + 3 * b + 7 * c + 11 * d + 13 * e) * (400 
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_against_the_interpreter(tessel, seed, monkeypatch):
+def test_against_the_interpreter(tessel, seed):
     if seed % 2:
-        monkeypatch.setenv("TESSEL_LOW_THRESHOLDS", "1")
+        tessel.environment["TESSEL_LOW_THRESHOLDS"] = "1"
     program = tessel.write(Nests(seed).program())
     assert "private loop" in tessel("explain", program).stdout
     expected = tessel("run", program, "--interpret").stdout

@@ -83,10 +83,9 @@ class Stores:
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_the_answer_is_that_of_one_machine(tessel, monkeypatch, seed):
-    monkeypatch.setenv("TESSEL_CXX", QUICK_COMPILER)
-    monkeypatch.setenv(LOW_THRESHOLDS, "1")
-    monkeypatch.delenv("TESSEL_LOCKSTEP")  # It would keep the workers from running ahead of one another.
+def test_the_answer_is_that_of_one_machine(tessel, seed):
+    tessel.environment |= {"TESSEL_CXX": QUICK_COMPILER, LOW_THRESHOLDS: "1"}
+    del tessel.environment["TESSEL_LOCKSTEP"]  # It would keep the workers from running ahead of one another.
     stores = Stores(seed)
     program = tessel.write(stores.text())
     machines, processes, tiles = stores.random.choice([(2, 2, 2), (2, 2, 3), (3, 3, 3), (2, 4, 4), (3, 4, 6)])

@@ -40,9 +40,9 @@ def nest(draw):
 
 
 @pytest.mark.parametrize("seed", range(*map(int, os.environ.get("TESSEL_LOOP_SEEDS", "0:6").split(":"))))
-def test_against_the_interpreter(tessel, seed, monkeypatch):
+def test_against_the_interpreter(tessel, seed):
     if seed % 3:
-        monkeypatch.setenv("TESSEL_LOW_THRESHOLDS", "1")
+        tessel.environment["TESSEL_LOW_THRESHOLDS"] = "1"
     draw = random.Random(seed)
     program = tessel.write("\n".join([
         f"region Box = [{', '.join(f'{low}..{high}' for low, high in AXES.values())}]",

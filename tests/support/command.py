@@ -81,7 +81,8 @@ class Running:
 
 
 class Tessel:
-    """Runs `tessel` in one directory. A mark in the environment tells which processes came of it."""
+    """Runs `tessel` in one directory. A mark in the environment tells which processes came of it.
+    `environment` is a copy, so a test changes that: `monkeypatch.setenv` would come too late."""
 
     def __init__(self, directory):
         self.directory = Path(directory)
