@@ -15,7 +15,7 @@ from support import events_in, files_in
 
 SEEDS = range(*map(int, os.environ.get("TESSEL_LOOP_SEEDS", "0:6").split(":")))
 BORDERS = {"a": "", "b": "border wrap", "c": "border 3", "d": "border clamp", "e": "border reflect"}
-DECLARED = "\n".join(f"var {name}: [Box] int {border}" for name, border in BORDERS.items())
+DECLARED = "\n".join(f"var {name}: dense [Box] int {border}" for name, border in BORDERS.items())
 AXES = ["0..7", "-3..8", "2..15"]
 INSIDE = ["1..6", "-2..7", "3..14"]
 
@@ -81,7 +81,7 @@ class Nests:
         return f"""param trips = 3
 region Box = [{', '.join(AXES)}]
 {DECLARED}
-var line: [-3..8] int
+var line: dense [-3..8] int
 var total = 0
 [j in -3..8] line = j * j
 [(i, j, k) in Box] {{ a = i * j + k; b = i - j * k; c = j * j + i; d = k * k - i; e = i + 5 * j + k }}
