@@ -16,7 +16,7 @@ One mechanism serves both. A sweep may run on a **window** of an array, a ring o
 | Where it lives | Unroll the loop in the compiler, as the prototype does by hand; or in the runtime | A frame can be copied, so no variable is renamed, and no checkpoint holds anything new. The compiler only names the arrays, and emits each stage's stores once more |
 | Halos and seams | Log the ghosts of each level, and send faces from the windows; or store the shells | With shells, halos, seams and early faces are unchanged, and each worker may choose its own depth. It costs a tenth of the stores on a tile of 64 x 32 x 256 |
 | Strips | Carry half-done rows to the next strip; or give each strip a shell | One rule for strips and tiles |
-| Old values | Copy them into the window; or give kernels two views of one array | The copy changes no kernel. It takes back two thirds of what the kernels gain (below), and is the first thing to remove |
+| Old values | Copy them into the window; or give kernels two views of one array | At first they were copied, as in the next three sections. [Now they are not](#without-the-copy) |
 | Who else needs the arrays | The compiler inserts steps; or the executor asks before each step | A step of a kind that it does not know makes the sweep catch up, so a later feature is safe by default |
 | The depth | A rule from sizes; or the clock | It wins at 32 processes and loses at 8 (below), which no size shows. No bit depends on it |
 
@@ -84,8 +84,46 @@ Meanwhile an independent generator found a wrong answer: a seam at the region's 
 - Putting `m` off for three trips would spare 2.7 of depth 3's 29 bytes. Depth 3 already loses to depth 2 for its arithmetic, so this was not built.
 - Huge pages are in use already, and streaming stores cannot help arrays that are updated in place.
 
+## Without the copy
+A kernel that stores a replayed array at every index reads its old values through a second pointer (`View::to_old`). For the oldest trip that passes, that leads to the array, and for later ones to the window.
+Stages before the store are shown the array itself. Only what that trip does not store is still copied in, and all of an array whose store has a mask.
+
+Milliseconds an iteration of `grid`, with the pass's set-up and the outputs; three runs in turn, in order, of 200 iterations on 32 processes. "After" also has [the joint and the cleared column](fused-stages.md), which change nothing at depth 1.
+All gave the same `history`, to the bit.
+
+| | Depth 1 | Depth 2 | Depth 3 |
+|---|---|---|---|
+| MPI | 11.3, 11.5, 10.85 | | |
+| Before | 10.4, 9.9, 9.55 | 10.75, 9.55, 9.4 | |
+| After | 10.6, 9.7, 9.75 | 9.75, 9.8, 8.9 | |
+| And a replay prefetches the next block, not the next plane | | **9.05, 9.55, 9.25** | 10.3, 9.8, 9.65 |
+| And a cell weighs 1.4 nonzeros in the layout, not 4 (other bits) | | 9.7, 9.45, 9.5 | |
+
+Depth 2 now takes **0.95** of depth 1, where it took 0.97, and each step is within the noise. Copying fell from 6.0 s of `perf` samples to 2.2, where depth 1 has 1.5. The clock still chooses, and took 8.9 in the one quiet run that left it to.
+On 8 processes depth 2 went from 17.2, 13.0 and 15.9 to 14.4, 12.4 and 15.6, and still loses to depth 1 (12.3, 10.7 and 14.3; before, 13.1, 11.9 and 14.7; MPI, 13.3, 11.1 and 15.6). That host was disturbed, as were two of its three rounds at 32, which are left out.
+
+**The bytes promised 0.8, and that was wrong.** With ghosts, padding, the matrix and the shells, a cell moves 50 bytes at depth 1 and 42 at depth 2, which is 0.84.
+And [a model without any overhead](patches/fused-stages-model.cpp) gets only 0.90 to 0.93. Nanoseconds a cell on each of 32 threads; two medians of seven:
+
+| | Depth 1 | Depth 2 | Depth 3 | Depth 4 |
+|---|---|---|---|---|
+| From cache, with the stages in two loops | 4.6 | 6.4 | 8.35 | |
+| From memory, likewise; beyond depth 2, `m` is updated only when all is stored | 14.6, 14.6 | 13.3, 13.6 | 13.4, 13.8 | 14.6, 14.0 |
+| With strips half as wide | | 13.75, 14.6 | 13.4, 13.6 | 14.5, 13.5 |
+| With non-temporal prefetches | 14.9, 14.9 | 13.4, 13.8 | 14.2, 13.9 | |
+
+Depth 4 moves half the bytes of depth 1, and is hardly faster. Our reading is that the trip that stores has most of both the arithmetic and the traffic, and overlaps them badly; that was not measured.
+
+## Interiors and lodged columns
+- **A sweep over part of its arrays** gets windows and replays too. A tile's `Home` is put in the sweep's positions, and the rim is copied into the window like a border. The region may change between trips, which makes the sweep catch up.
+  A temporary must be dead after the sweep, so it must be declared in the loop: otherwise its rim keeps it alive, and `tessel export` may ask for it. Such a one is replayed instead. Neither was timed.
+- **Lodged nonzeros** add to a few blocks of a product's result. A dry trip records those blocks' totals beside the slots, if they are a quarter of the blocks at most. This was not timed either.
+- **Scales** are made afresh for each product, in a pass that costs more than a replay spares, so those products are still not replayed. `sum(A * u) * d` has none.
+
+**The tests had again tested less than they said.** They set the depth with `monkeypatch`, after the fixture had copied the environment. And at low thresholds a matrix that is foreseen to be wide is no operator, so by the time that a program ran it had no product.
+Of ten bugs that were planted, six were caught at once, and the others after three cases were added and the depth was really set.
+
 ## For the next owner
-1. Let a dry trip's kernels read old values from the array and write the window, which removes the copy. The model has it (its flag 2), but its only run fell on a disturbed host.
-2. The rival does in one loop what we do in five kernels. Fusing stages into one loop over a row is the remaining lever on one process, and would make a replay cheaper too.
-3. Windows need a rank of 2 or 3, and a sweep over the whole of its arrays. A temporary that is stored only on a grid's interior does not get one.
-4. A product is not replayed if it has scales or displaced nonzeros.
+1. This machine has no more to give by replays. Try one with fewer bytes for each operation before deepening them; if depth 3 loses there too, delete it.
+2. Workers wait for 23% of `grid`, set-up included, and the histogram takes about 3%. Other prices in the layout do not help.
+3. Windows need a rank of 2 or 3.
