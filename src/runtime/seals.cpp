@@ -61,6 +61,18 @@ std::uint64_t hash_ghosts(const dense::Array& array) {
   return hasher.value();
 }
 
+/// A round that the clock has called for. It is not counted, so that a rerun reports the same
+/// bytes.
+std::int64_t confer(collectives::Team& team, std::int64_t own) {
+  transport::Counters& counters = team.endpoint().counters();
+  transport::Counters before = counters;
+  const std::int64_t most = collectives::max_of_all(team, own);
+  before.connections = counters.connections;
+  before.waited_s = counters.waited_s;
+  counters = before;
+  return most;
+}
+
 }  // namespace
 
 std::uint64_t hash_flat(Worker& worker, const std::function<void(int tile, Flat&)>& flatten) {
@@ -309,7 +321,7 @@ void Seals::pace() {
     const Clock::time_point now = Clock::now();
     const Seconds past = now - std::exchange(paced_at_, now) + std::chrono::nanoseconds(1);
     const auto ticks = double(ticks_ - std::exchange(ticks_when_paced_, ticks_));
-    stride_ = collectives::max_of_all(worker_.team, std::int64_t(period / past * ticks));
+    stride_ = confer(worker_.team, std::int64_t(period / past * ticks));
   }
   stride_ = std::max(stride_, kLeastStride);
   due_ = ticks_ + stride_;
@@ -331,7 +343,7 @@ void Seals::pass_outside_loops() {
 
 void Seals::await_checks() {
   throw_if_broken();
-  if (std::exchange(may_be_checking_, false)) collectives::max_of_all(worker_.team, 0);
+  if (std::exchange(may_be_checking_, false)) confer(worker_.team, 0);
 }
 
 void Seals::rule_out_damage() try {

@@ -59,6 +59,20 @@ print norm(u)"""
     assert sent_in_a_trip(tessel, text, 8) <= 5 * 8  # Its five terms.
 
 
+def test_the_bytes_that_are_reported_do_not_follow_the_clock(tessel):
+    """Slow trips bring the checks of memory closer together."""
+    text = """extern fn usleep(microseconds: i32) -> i32 from "libc.so.6"
+param pause: int
+var u, c: [0..64] f64
+[i in 0..64] c = random(0, i)
+iterate t in 0..100 { u = u * c + 1 + usleep(i32(pause + 0 * t)) }
+print norm(u)"""
+    for pause in 0, 5000:
+        tessel("run", tessel.write(text), "-n", 3, "--set", f"pause={pause}", "--events", "events")
+    quick, slow = events_in(tessel.directory / "events", "finished")
+    assert quick["sent_bytes"] == slow["sent_bytes"]
+
+
 MESH = """param trips = 100
 region E = [0..?]
 region N = [0..40401]
