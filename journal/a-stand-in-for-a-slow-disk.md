@@ -22,14 +22,15 @@ That makes two shares for one save, which is what every other disk writes. It ne
 The account goes on, so a disk that is slower still, or hung, is swapped as before.
 
 ## Measured
-`bench/whole_job/slow_disk.py`: four machines and two spares, iterations that sleep for 5 ms, and disks throttled to 185 ms a save. One disk halves its speed after 5 s. The even run is made at the same time, and both print the same.
+`bench/whole_job/slow_disk.py`: four machines and two spares, iterations that sleep for 5 ms, and throttled disks. One disk halves its speed after 5 s. The even run is made at the same time, and both print the same.
 
-| 2,000 iterations, one run each on a busy host | Even | One slow disk | Lost |
-|---|--:|--:|--:|
-| Swapping | 17.0 s | 22.9 | 5.9 |
-| A stand-in | 16.8 | 18.6 | **1.8** |
+| Seconds for 8,000 iterations, in three rounds | Even | One slow disk | Lost |
+|---|---|---|---|
+| Swapping | 65.8, 65.9, 65.8 | 70.6, 70.8, 70.8 | 7.3 to 7.5% |
+| A stand-in | 65.8, 66.0, 65.9 | 67.3, 68.0, 67.3 | **2.2 to 3.1%** |
 
-The loss comes once, so in the typical job's minute it is 3%, for 10%.
+The even runs also check the model of saves. We first took their 65.8 s for a miss of the pacer, since 185 ms would allow 57. But the program's second array is cut unevenly, so two disks write 2.26 MB a save, which takes 210 ms.
+For that the model gives 64.3 s. The disk that is slowed is one of those two.
 
 ## Tests
 `tessel-simulator uneven` makes every third disk say that it is slow, so that the usual faults meet stand-ins; about half of the seeds have one. It leaves out the schedule of a stuttering machine,

@@ -15,7 +15,8 @@ One worker on each of two simulated machines; microseconds of processor time and
 | The keeper and the command | 150 to 160; 2.3 | 40 to 55; 0.3 |
 | **In all,** in two runs | 1,225 and 1,526; 47 | 826 and 740; 32 |
 
-**The target was a quarter, and this is 57% of the time and two thirds of the wake-ups.** The writers are now half of it: each sleeps for its queue, its data, its superblock and its sync.
+On a Zen 3 virtual machine three rounds gave 1,134, 1,262 and 1,231 us for 1,710, 1,626 and 2,252, and 30 wake-ups for 46.
+**The target was a quarter, and this is 57 to 72% of the time and two thirds of the wake-ups.** The writers are now half of it: each sleeps for its queue, its data, its superblock and its sync.
 
 ## The design
 [`unrecorded_saves.h`](../src/cluster/protocol/unrecorded_saves.h) has the rules. One record says that later saves of the epoch may follow, and a recovery looks for them in the holders' superblocks.
@@ -50,6 +51,8 @@ Two smaller changes came with it. The keeper hears of such saves once a tick, an
 | Stopping, with no record | 299, 272, 288 | 4.2, 4.3, 4.4 |
 
 So by the medians saves cost 53 us an iteration for 80, and the chain is 1.1 ms shorter. As the pacer chose, without the last change, it was 261, 245 and 237 for 266, 255 and 251. **The news alone shows no gain here,** though it spares the keeper's wake-up; runs differ by 10 us.
+
+Whole commands beside MPI passed the checker before and after, but their times say nothing: that host was so disturbed that MPI took from 2.8 to 18 s.
 
 ## What lost, or was not built
 Against 258, 250 and 240:

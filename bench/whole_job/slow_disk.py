@@ -74,7 +74,7 @@ def main() -> None:
     parser.add_argument("--tessel", type=lambda path: Path(path).resolve(), default=ROOT / "build/bin/tessel")
     parser.add_argument("--passes", type=int, default=40)
     parser.add_argument("--sleep-ms", type=float, default=5)
-    parser.add_argument("--save-ms", type=float, default=185)
+    parser.add_argument("--save-ms", type=float, default=185, help="of the mean disk; the fullest takes an eighth longer")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, tempfile.TemporaryDirectory() as libraries, ThreadPoolExecutor() as pool:
         folder, nap = Path(directory), Path(libraries) / "nap.so"
