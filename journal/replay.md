@@ -122,8 +122,10 @@ Depth 4 moves half the bytes of depth 1, and is hardly faster. Our reading is th
 
 **The tests had again tested less than they said.** They set the depth with `monkeypatch`, after the fixture had copied the environment. And at low thresholds a matrix that is foreseen to be wide is no operator, so by the time that a program ran it had no product.
 Of ten bugs that were planted, six were caught at once, and the others after three cases were added and the depth was really set.
+A reader then found that a dry trip could outlive its [weighted matrix](weighted-copies.md), if another product met a NaN. The first test of that passed without the cure, which showed the next point.
 
 ## For the next owner
-1. This machine has no more to give by replays. Try one with fewer bytes for each operation before deepening them; if depth 3 loses there too, delete it.
-2. Workers wait for 23% of `grid`, set-up included, and the histogram takes about 3%. Other prices in the layout do not help.
-3. Windows need a rank of 2 or 3.
+1. If a matrix is first used inside the loop, its `Prepare` stands there too, and makes every trip catch up. Such a loop gains nothing by replays. `Replay::can_lag_past` should pass a `Prepare` that has nothing to do.
+2. This machine has no more to give by replays. Try one with fewer bytes for each operation before deepening them; if depth 3 loses there too, delete it.
+3. Workers wait for 23% of `grid`, set-up included, and the histogram takes about 3%. Other prices in the layout do not help.
+4. Windows need a rank of 2 or 3.

@@ -39,13 +39,15 @@ std::shared_ptr<BoundProduct> Weighting::product_for(Worker& worker, const plan:
       !would_gain(plain, planned.transposed, worker.team.tiles()))
     return nullptr;
   const Instance& weights = worker.instances[planned.weights->array];
-  // The weighted product does not look for NaNs among the weights.
-  if (weights.version() != version_ || !weights.dense || worker.progress.products_met_nan) {
+  // Only then may the copy go: a dry trip (replay.h) needs it until the weights change.
+  if (weights.version() != version_) {
     version_ = weights.version();
     feeds_of_last_version_ = std::exchange(feeds_, 0);
     seal_.open();
     weighted_.reset();
   }
+  // The weighted product does not look for NaNs among the weights.
+  if (!weights.dense || worker.progress.products_met_nan) return nullptr;
   const std::int64_t wait = feeds_of_last_version_ > 2 * kFeedsToRepay ? 1 : kFeedsToRepay;
   if (feeds_++ == wait && all_have_room(worker, *plain.matrix())) make(worker, planned, plain);
   if (weighted_)

@@ -83,6 +83,8 @@ class Pipeline:
             *["input A: [Rays, Grid] f64", "var u, v: [Rays] f64 = 1", "var w: dense [Rays] f64 = 0.7"] * self.has_product,
             "[c in Grid] { p = random(1, c); r = random(2, c); fixed = random(3, c) }",
             "var (alpha, beta, seen) = (0.1, 0.2, 0.0)",
+            # If the matrix were first used in the loop, each trip would catch up before preparing it.
+            *["[i in Rays] v = sum[c in Grid](A[i, c] * r[c])"] * self.has_product,
             "iterate k in 0..11 {",
             *[line.replace("[Grid", f"[{self.swept}") if line[0] == "[" else line for line in self.stores()],
             *[f"[{self.swept}] x += alpha * p"] * self.pick(0, 1),
@@ -203,6 +205,7 @@ def test_a_dry_trip_keeps_what_lodged_nonzeros_add(tessel):
         input A: [Rays, Grid] f64
         var p, r: dense [Grid] f64 border 0
         var u: dense [Rays] f64 = 1
+        [i in Rays] u += sum[c in Grid](A[i, c] * r[c])
         iterate k in 0..7 {
           p = r + 0.3 * p
           [c in Grid] r -= 0.1 * (sum[i in Rays](A[i, c] * u[i]) + p@(1, 0, 0))
@@ -224,3 +227,31 @@ def test_old_values_in_a_window_have_their_border(tessel):
         }
         output p, r""")
     check_each_depth(tessel, program, "-n", 1)
+
+
+def test_a_dry_trip_keeps_its_weighted_matrix_when_another_product_meets_a_nan(tessel):
+    scipy.sparse.save_npz(tessel.directory / "A.npz", scipy.sparse.random(50, 40 * 300, 0.01, "csr", random_state=0))
+    scipy.sparse.save_npz(tessel.directory / "B.npz", scipy.sparse.csr_matrix([[1.0, 0], [0, 0]]))
+    program = tessel.write("""
+        param spoilt = 0
+        region Grid = [0..40, 0..300]
+        region Rays = [0..sum[0..50](1)]
+        input A: [Rays, Grid] f64
+        region Two = [0..?]
+        input B: [Two, Two] f64
+        var p, r: dense [Grid] f64 border 0
+        var u, w: dense [Rays] f64 = 0.7
+        var y, z: dense [Two] f64
+        [i in Rays] u += sum[c in Grid](A[i, c] * r[c])
+        [i in Two] z = sum[j in Two](B[i, j] * y[j])
+        iterate k in 0..10 {
+          p = r + 0.3 * p
+          [c in Grid] r -= 0.1 * (sum[i in Rays](A[i, c] * w[i] * u[i]) + p@(1, 0))
+          [i in Rays] u = sin(sum[c in Grid](A[i, c] * r[c]))
+          [Two] y = if k == spoilt then inf else 1
+          [i in Two] z = sum[j in Two](B[i, j] * y[j])
+        }
+        output p, r, z""")
+    tessel.environment["MALLOC_PERTURB_"] = "85"
+    for spoilt in 4, 5, 6:
+        check_each_depth(tessel, program, "-n", 2, f"--set=spoilt={spoilt}")
