@@ -1,5 +1,7 @@
 """With low thresholds every save counts as quick, and so goes without a record (protocol/unrecorded_saves.h)."""
 
+import struct
+
 import pytest
 
 from faults.test_disks import get_further
@@ -55,3 +57,17 @@ def test_a_killed_job_is_exported_and_verified(quick_job):
     for name in holders:
         (held,) = [one for one in job.verify(name)["checkpoints"] if one["recorded"]]
         assert held["iteration"] >= saved and not held["damaged"]
+
+
+def test_verify_shows_that_the_last_save_has_rotted(quick_job):
+    job = quick_job
+    name = job.working()[0]
+    job.kill_everything()
+    (last,) = [one["iteration"] for one in job.verify(name)["checkpoints"] if one["recorded"]]
+    path = max(job.scratch(name).glob("*/*.copy"))
+    data = bytearray(path.read_bytes())
+    manifests = dict(struct.unpack_from("<16xQQ", data, superblock) for superblock in (0, 4096))
+    data[manifests[last]] ^= 1
+    path.write_bytes(data)
+    (held,) = [one for one in job.verify(name)["checkpoints"] if one["recorded"]]
+    assert held["iteration"] == last and held["damaged"]

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "base/errors.h"
@@ -71,15 +72,17 @@ std::set<std::string> other_disks_of(const std::filesystem::path& directory) {
   return folders;
 }
 
-/// If later saves went without a record: the latest that is intact here, or else the latest.
-CheckpointId last_saved(const Record& record, const AllFindings& found) {
-  std::pair best(false, record.checkpoint);
-  if (record.last_save != Record::LastSave::maybe_later) return best.second;
-  for (const auto& [checkpoint, findings] : found) {
-    if (checkpoint.epoch == record.epoch && checkpoint >= record.checkpoint)
-      best = std::max(best, {findings.damaged.empty(), checkpoint});
-  }
-  return best.second;
+/// If later saves go without a record, it names the latest that all the store's copies have come
+/// to.
+std::optional<Record> record_in(const std::filesystem::path& directory) {
+  const Store store(directory);
+  std::optional<Record> record = store.hard_state().record;
+  if (!record || record->last_save != Record::LastSave::maybe_later) return record;
+  std::map<TileRun, CheckpointId> latest;
+  for (const auto& [checkpoint, tiles] : store.holdings())
+    if (checkpoint.epoch == record->epoch) latest[tiles] = std::max(latest[tiles], checkpoint);
+  if (!latest.empty()) record->advance(std::ranges::min(latest | std::views::values));
+  return record;
 }
 
 void verify_store(const std::filesystem::path& directory, nlohmann::json& result) {
@@ -87,21 +90,20 @@ void verify_store(const std::filesystem::path& directory, nlohmann::json& result
   std::optional<Record> record;
   AllFindings found;
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
-    record = Store(directory).hard_state().record;
+    record = record_in(directory);
     found.clear();
     for (const CopyName& name : copies_in(directory)) {
       check_copy(*read_copy(directory / name.file_name()), name,
                  record ? record->checkpoint : CheckpointId(), found);
     }
     // If the record has moved on, what seems damaged may just have been overwritten.
-    std::optional<Record> later = Store(directory).hard_state().record;
+    std::optional<Record> later = record_in(directory);
     if (!record || !later || later->version() == record->version()) break;
   }
 
   std::string job = directory.filename().string().substr(std::size("job-") - 1);
   if (Store(directory).is_foreign()) result["other_builds"].push_back(job);
   for (const std::string& folder : other_disks_of(directory)) result["also_read"].push_back(folder);
-  if (record) record->checkpoint = last_saved(*record, found);
   if (record) result["records"].push_back(describe(job, *record));
   for (const auto& [checkpoint, findings] : found) {
     result["checkpoints"].push_back({{"job", job},
