@@ -8,6 +8,7 @@ import signal
 import stat
 import subprocess
 import time
+from contextlib import suppress
 
 import h5py
 import netCDF4
@@ -38,8 +39,14 @@ def staged(folder, name):
 
 
 def add_picks(path):
-    with h5py.File(path, "a") as file:
-        file["picks"] = [7.0]
+    """The submitter locks the file while it publishes, and h5py does not wait for a lock."""
+
+    def add():
+        with suppress(BlockingIOError), h5py.File(path, "a") as file:
+            file["picks"] = [7.0]
+            return True
+
+    wait_until(add, "the file's lock")
 
 
 @pytest.mark.parametrize("checkpoint", ["on", "off"])
