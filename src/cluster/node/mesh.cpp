@@ -97,6 +97,7 @@ void Mesh::hang_up(const protocol::Peer& peer) {
   const auto found = lines_.find(peer);
   if (found == lines_.end() || found->second.waiting || found->second.links.size() > 1) return;
   Line& line = found->second;
+  if (!line.has_spoken) return;  // A call of the peer's may be crossing this end's.
   line.links.front()->send("");
   line.waiting.emplace();
   line.parted = Line::Parted::this_end;
@@ -105,6 +106,7 @@ void Mesh::hang_up(const protocol::Peer& peer) {
 void Mesh::hear_farewell(const protocol::Peer& peer) {
   Line& line = lines_.at(peer);
   if (line.parted == Line::Parted::this_end) return part_from(peer);
+  line.has_spoken = true;
   hang_up(peer);
   if (line.parted == Line::Parted::neither) return lose(peer);
   line.parted = Line::Parted::both;
