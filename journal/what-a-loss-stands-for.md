@@ -29,9 +29,10 @@ Such a save is never called overdue, or long iterations would get interim saves 
 |---|---|
 | Rebuild only the lost tiles' operator | Not built. The newcomer would assemble as much as each worker did at first, so the wall time is much the same |
 | Store it with the first save | A job of 5 s would pay a tenth of its set-up for nothing |
-| **Earn the 3% of the job's foreseen length at once,** and not of its age | The same budget. A job that breaks out of its loops early may have paid once for storing |
+| **Earn the 3% of the job's foreseen length at once,** and not of its age | The same budget, spent sooner |
 
-`rays` with 26 million nonzeros now has its operator on both disks at its fourth save, iteration 146. Before that a recovery still repeats the set-up, as it does for longer in a job whose length cannot be foreseen.
+The main job on `rays` with 26 million nonzeros now has its operator on both disks at its second save, iteration 50. Before that a recovery still repeats the set-up.
+**A loop with a `break` has no foreseen length,** so such a job still earns by its age, and needs some 15 s. That includes the job of `bench/failures/table.py`. We first took its iteration 146 for a gain, but on a loaded host that was only its age.
 
 ## The file server
 **Keys.** Rank 0 waited up to 1 s for a look at them, and if that hung, its thread made it unfit for the next epoch. Now its node looks, and ends the epoch if it finds them open. Nothing waits.
@@ -70,7 +71,47 @@ The script counts up to three more if it catches a save that was under way, or t
 - **A newcomer** was called a straggler for storing its copies while the other disks were idle. No disk that is writing is judged until the epoch computes.
 - **The model** assumed 0.1 s for calling the workers. `bench/whole_job/recovery_counts.py` now times that.
 
+## Measured
+**A recovery of `rays`** with 26 million nonzeros on four simulated machines, in seconds, three runs of each.
+
+| | Before | After |
+|---|---|---|
+| The main job loses a machine at an age of 4 to 6 s: until `resumed`. Alternating, at a load of 80 | 1.39, 1.37, 1.71 | 0.34, 0.24, 0.30 |
+| `table.py --age 4` on a quiet EPYC: the first set-up | | 1.10, 1.13, 1.25 |
+| Its first loss, before the operator is kept: until an iteration has ended | | **1.03, 1.08, 0.92** |
+| A machine, once it is kept | | 0.22, 0.20, 0.15 |
+| The coordinator | | 0.27, 0.19, 0.27 |
+
+So a recovery takes 12 to 25% of the set-up once the operator is kept, for an aim of a third. The older build gave 18 and 21% in one run at an age of 25 s, so that was mostly met before; the gain is the young job's.
+
+**The table of `goodput.py` is not shown to hold.** All bytes were equal. But we ran 27 jobs at once on the quiet machine, which overloaded it: `none` gave 155%, since the load fell during the minute. Use `--jobs 6`.
+The first half of those runs is void, and the second is doubtful. The others are from the shared host, at a load of 80 to 150, where `none` gave 95% at one time.
+
+| Failure | Target | Median | Seconds stood | Where |
+|---|--:|--:|---|---|
+| power | 96% | **95%** | 1.6; before, 2.2 and 2.3 | Shared, one run |
+| power-coordinator | 96% | **95%** | 2.1; before, 2.0 and 2.4 | Likewise |
+| kill-5s | 90% | 90% | 5.1; before, 4.4 and 5.0 | Likewise |
+| hung-disk | 90% | 97% | 5.2, 5.0, 5.2; before, 7.1 and 6.0 | Shared |
+| slow-disk | 90% | 95% | 6.1, 6.1, 6.4; before, 4.3 and 5.1 | Shared |
+| stalling-disk | 90% | 92% | 5.7, 5.4, 5.2 | Shared |
+| file-server-kill, unmount | 90% | 99%, 104% | 1.1 at most | Shared |
+| narrow-link | 90% | **83%**, beside `none` at 95% | | Shared. On the overloaded machine it was never replaced, and kept 78% |
+| tenth-speed, slow-memory | 90% | 90%, 96% | 4.1 to 4.9; 0.9 to 2.5 | Overloaded |
+| flap-freeze, flap-link, oom-killer | 90% | 101% each | 1.8 to 3.8 | Overloaded |
+| hung-worker, lemon, no-spare-resize | 75%, 75%, 60% | 87%, 95%, 107% | 12; 5; 1.4 | Overloaded |
+
+`kill`, `freeze`, `rack`, `second-loss`, `half-speed` and `dead-spares` have no valid figure. The earlier pings and the cheap saves were not timed apart, but for the 1.15 s above.
+
+**An hour** (`hour.py --seed 2 --sleep-ms 20`, `rays` at size 32, at a load of 60 to 350; before the rule for hung disks): 59 faults cost 3% of the speed. The bytes were equal, and neither job had a false alarm.
+The slowest 1% of 124,399 iterations took from 45 ms to 9 s, and 136 ms on average, against 61 undisturbed.
+
+**The model** gives 2.7 s for a silent loss, or 95%: noticing 1.2, regrouping 0.7, recalling 0.2, hops and syncs 0.1, restoring 0.3, repeating 0.3. Its counts are from the quiet machine, without the nodes' own noise.
+Recalling was 5.5 ms for each of 14 workers on a machine, and is scaled to 32, which overstates it.
+
 ## Next
+- Run the whole table on a quiet host, six jobs at a time, and find why `narrow-link` is replaced late.
+- Let a loop's limit count as its foreseen length even if it has a `break`, at least once the job has run for a while.
 - [A private loop over a slow function](bugs/inner_scalar_loop_is_never_saved.md) is the one loop that is not saved.
 - The simulator's workers have no stuck disks, make no shortcuts and load no libraries, so only real processes test those rules.
 - A spare that joins during an epoch has no seat, so its workers are not started or warmed until the next.
