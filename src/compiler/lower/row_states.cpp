@@ -47,7 +47,9 @@ Expr use_keys_only_if(Builder& builder, tree::Reduce& reduce, const Expr& condit
     const auto of_range = [&, range = axis(builder.program, keys, d++)](Builtin function) {
       return builtin(function, Type::integer(), {range});
     };
+    const Span span = key.span;  // For a stray key.
     key = select(condition, key, of_range(Builtin::range_first));
+    key.span = span;
     has_keys = both(has_keys, negation(equal(of_range(Builtin::range_count), integer(0))));
   }
   return has_keys;
