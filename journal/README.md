@@ -251,6 +251,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Searching 0.2.0, and its fixes](searching-0.2.0.md) | Checks of fixes found more bugs than the searches of the release did |
 | [Searching the restructured code](searching-the-restructured-code.md) | The searches were not dry, and checks of fixes again found more |
 | [A third search](a-third-search.md) | Three guesses at what a user means made most of the new bugs. The sanitizers found no race or bad address |
+| [A fourth search](a-fourth-search.md) | Look-ups, joint loops, replays and rounds gave no wrong answer. Reading found a crash that a gap in the tests had hidden |
 | Leads about [the language](leads-about-the-language.md) and [stored jobs](leads-on-stored-jobs.md) | Each suspicion, with its verdict |
 | Releases [0.2.0](release-0.2.0.md) and [0.3.0](release-0.3.0.md) | Each wrong result that they mended, and each change of behaviour |
 | [Fuzzing the readers](fuzzing-the-readers.md) | Our own parsers, under ASan and UBSan |
