@@ -3,7 +3,7 @@
 **Problem.** An iteration of `latency` takes about 170 us on two machines, and its sweep 45. The rest is a chain: the halo of `r`, the seam of `roughness(r)`, and then a round of 11 KB.
 We wanted one meeting for two, and faces and states read in place. [Their bound](one-copy-for-a-machine.md#bounds) was 0.86.
 
-**Outcome: 0.93 on two machines, and 0.89 to 0.92 on one.** Reading faces in place lost. No bit changes.
+**Outcome: 0.90 to 0.95 on two machines, and 0.86 to 0.92 on one.** Reading faces in place lost. No bit changes.
 
 All times are from 32 processes on virtual machines with 32 hardware threads of a Zen 3, without checkpoints. Variants took turns within a run, seven iterations each, and a figure is the median over 100 or more turns.
 That is good to about 2%. Every run's history had the same bytes as the others. [patches/faces-in-place.patch](patches/faces-in-place.patch) applies to 79480403, and has the switches, the timeline and the scripts.
@@ -43,7 +43,15 @@ The threaded prototype has a sweep of 33 us, no small steps, and a histogram tha
 | Without the early prefetch | 0.97, 0.99, 0.94, 0.93 | 0.95, 0.93 |
 | **With 4** | **0.90, 0.95, 0.94, 0.91** | **0.92, 0.89** |
 
-On `skew` the halo's part of this took 1.04 and 0.96, and on `rays` 1.05 and 1.06, from only 20 turns each. `grid` was not timed.
+On a fresh seed and another host, all four took 0.90 twice on two machines, and 0.86 on one. With 8 processes they took 0.97 on two machines and 0.98 on one.
+On `skew` the halo's part took 0.99, and on `rays` 1.01 and 1.02; earlier runs of only 20 turns had given 1.04 and 1.05. `grid` was not timed.
+
+Whole runs of 4,000 iterations on that host, which was disturbed, in turn; seconds of solving, and the median iteration in us. Only the medians are steady enough to use.
+
+| Two machines | The old way | All four |
+|---|---|---|
+| Without checkpoints | 1.25, 1.24, 1.27; 189, 177, 177 | 1.12, 1.05, 1.42; 166, 154, 170 |
+| With them | 1.69, 2.22, 1.84; 196, 204, 185 | 1.34, 1.64, 1.19; 177, 173, 166 |
 
 We had expected 0.75. The parts hide one another less than we thought, but get in one another's way: a worker that is sending a lane for 14 us is late for its seam.
 
@@ -56,14 +64,17 @@ We had expected 0.75. The parts hide one another less than we thought, but get i
 | Looking at sockets a sixteenth as often, unless the wait is for another machine | 0.91, 0.96, 0.96, 0.92 | | The same |
 | Not yielding for 300 us | 0.90, 0.96, 0.93, 0.91 | 0.94, 0.93 | Perhaps 1%, but a save's threads need those yields |
 
+These were within the noise too, beside all four: lanes that wait for their worker's seam (1.01 and 0.98); writing a lane's result past the caches (1.01 and 0.97);
+and prefetching a product's slots while its fetch travels (`rays` 1.00 and 1.03, `skew` 0.98). Each is a line or two, and is not in the patch.
+
 Sending the other faces at the first wait, even the seam's own, took 1.01 and 0.95 of the old time, in two runs where sending them after it took 0.97 and 0.95.
 
 ## Why the seam still crosses by itself
 The next step's `alpha` needs the seam's sum, so that cannot ride in a later round. If the faces rode in the round's own message, only the upper machine could finish the sum, and the lower would wait for it as now.
 Both could compute every seam of the cut, but a tile's seam joins that tile's state *before* the tree does, so they would have to trade all tiles' states, which does not go beyond two machines.
-That leaves [`r` computed on ghosts](stealing-chunks.md#not-built-one-meeting-an-iteration), which was not built. The short round now ends 13 us after the long one, so that is all it could gain, and a fifth more cells would cost about 9.
+That leaves [`r` computed on ghosts](stealing-chunks.md#not-built-one-meeting-an-iteration), which was not built. Not waiting for the halo at all, with wrong answers, takes 0.94 of today's time. That is 10 us, and a fifth more cells would cost about 9.
 
 ## What to do next
-- The histogram is the largest single item, a tenth of the time. Its pieces pass through a worker of their own machine, which merges them, and all of it runs on cold caches.
+- The histogram is the largest single item, a tenth of the time. Of its 1,000 us, finding keys takes a worker 100 and cutting its table 155, though the slowest is done only after 590. The pieces then travel for 400, through a worker of their own machine that merges them.
 - Give lanes to workers that have no face on another machine.
 - Let the pass over the rays begin when the long fields are back; a ticket now stands for the whole round. That is about 3 us.
