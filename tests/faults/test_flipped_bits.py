@@ -318,9 +318,9 @@ each k in 0..400 {
 
 
 def test_no_save_holds_what_a_member_made_of_a_damaged_copy(tessel):
-    """Saves lie between the flip and the crash, since 130 members are over 50 iterations. They are
+    """A save lies between the flip and the crash, since a failure may cost only 50 members. They are
     counted in the worker with the flip, which the other may leave far behind."""
-    text = MEMBERS.replace("0..400", "0..900").replace("m += b", "assert crash_after_flip(k, 130) == 0\n  m += b")
+    text = MEMBERS.replace("0..400", "0..900").replace("m += b", "assert crash_after_flip(k, 52) == 0\n  m += b")
     trial = Trial(tessel, text, marks=[499, 500])
     for name in "once", "crashes":
         tessel.write("", name)

@@ -26,10 +26,15 @@ def test_a_relay_a_machine_behind_one_and_the_coordinator_are_lost(deep_job, fau
     assert len(job.events("failed")) == 3
 
 
-def test_all_hear_of_a_stop_through_relays(deep_job):
+@pytest.mark.parametrize("by_signal", [True, False])
+def test_all_hear_of_a_stop_through_relays(deep_job, by_signal):
+    """After a signal only the relays tell. `tessel stop` asks nodes, which then look at the directory too."""
     deep_job.kill(deep_job.coordinator())
     deep_job.wait_for_recovery()
-    deep_job.tessel("stop", "job")
+    if by_signal:
+        deep_job.client.signal(signal.SIGUSR1)
+    else:
+        deep_job.tessel("stop", "job")
     assert "stopped with iteration" in deep_job.client.wait(75).stderr
     wait_until(lambda: not deep_job.living(), "the nodes to leave")
     assert sum("the job was stopped" in node.stderr for node in deep_job.nodes.values()) == 14
