@@ -8,10 +8,10 @@ A model that wrote none of the code read the changes from 8190d298 to b27dcaa8, 
 |---|---|---|
 | A dry trip outlived its [weighted matrix](weighted-copies.md) if another product met a NaN, and the worker crashed | Reading: a raw pointer to something that a second rule could free | Mended in a43a9f0c. The search's own reproducer crashed before that, and not after |
 | [A stray key was blamed on line 1](bugs/stray_key_of_a_row_blames_the_first_line.md) | Random programs with planted errors | Mended |
-| With saves on, `--profile` counts a save at each level of an `each` | Following the manual | **Open.** See below |
+| With saves on, `--profile` counts a save at each level of an `each` | Following the manual | Mended. See below |
 
 Two nested `each` loops on two simulated machines showed lines that add up to 52 s, and a busy time of 51 s, in a run of 23.5 s. Nearly all was `saving`.
-The likely cause: members wait in their own saving step while the loop around them is in its, and `Tally::add` in `runtime/meter.cpp` takes their time only off the `each` step. Without saves the lines add up.
+The cause: members wait in their own saving step while the loop around them is in its, and `Tally::add` in `runtime/meter.cpp` took their time only off the `each` step. Without saves the lines add up.
 
 ## What it tried
 Builds followed the main branch, so the earlier trials ran on earlier commits. Most random programs' kernels were compiled without optimisation, but for those of the first row.
@@ -43,5 +43,4 @@ Builds followed the main branch, so the earlier trials ran on earlier commits. M
 - A search of a table at a size that needs several machines' memory.
 
 ## For the next owner
-1. Take the members' time off a loop's saving steps too, and test that a profile's lines add up to no more than the run.
-2. Let `--profile` count the trips that were replayed beside the next. A test could then require that path, where now it can only hope for it.
+Let `--profile` count the trips that were replayed beside the next. A test could then require that path, where now it can only hope for it.

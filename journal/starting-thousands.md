@@ -116,3 +116,5 @@ The runs went new, old, new, where the old build is 20388423, and the new one al
 **So the answer is yes, at this size, and it was yes before the relays too.** No machine was given up wrongly in any run. The coordinator's thread took 4.3 and 5.2% of a core, against 5.5%: with three saves a second, their orders are most of it.
 
 **What it showed besides:** each run named 6 to 9 stragglers in 85 s, and swapped two or three. The named had round trips of 10 to 35 ms. A node that shares its only core with a yielding worker and its tunnels may well be that slow, so we cannot say whether those were false.
+
+An independent check found that **a frozen usher delays a start of 44 machines by 20 to 27 s:** its guests wait 5 s, and the coordinator waits four times as long as the first arrivals took. The answers are right. That is not mended.

@@ -70,7 +70,8 @@ job::SourceSpot spot_of(const plan::Plan& plan, const plan::Step& step) {
 struct Tally {
   Tally(const plan::Plan& plan, StepCosts& of_plan) { add(plan, of_plan); }
 
-  /// Returns the plan's seconds. An `each` keeps only those in which no member ran here.
+  /// Returns the plan's seconds. An `each`, and the saving step that follows it, keep only those in
+  /// which no member was in a step of its own here.
   double add(const plan::Plan& plan, StepCosts& of_plan) {
     const std::vector<StepCost> own = [&] {
       const std::lock_guard lock(of_plan.mutex);
@@ -79,17 +80,20 @@ struct Tally {
     std::vector<double> inside_s;
     for (std::size_t i = 0; i < plan.bodies.size(); ++i)
       inside_s.push_back(add(plan.bodies[i], *of_plan.bodies[i]));
-    double total_s = 0;
+    double total_s = 0, *members_s = nullptr;
     for (std::size_t i = 0; i < own.size(); ++i) {
       const plan::Step& step = *steps.emplace_back(&plan.steps.items[i]);
       StepCost& cost = costs.emplace_back(own[i]);
       total_s += cost.seconds;
-      if (const auto* each = std::get_if<plan::Members>(&step.action)) {
-        const double told_s = std::min(cost.seconds, inside_s[each->body]);
-        inside_s[each->body] -= told_s;
+      const auto* const each = std::get_if<plan::Members>(&step.action);
+      if (each) members_s = &inside_s[each->body];
+      if (each || (members_s && std::holds_alternative<plan::Iteration>(step.action))) {
+        const double told_s = std::min(cost.seconds, *members_s);
+        *members_s -= told_s;
         cost.most_seconds = cost.seconds -= told_s;
         cost.waiting_s = std::max(0.0, cost.waiting_s - told_s);
       }
+      if (std::holds_alternative<plan::Iteration>(step.action)) members_s = nullptr;
     }
     return total_s;
   }

@@ -163,3 +163,18 @@ print total""")
     table = tessel("run", program, "-n", 2, "--profile").stderr
     calls = dict(re.findall(r"^ +[\d.]+ +[\d.]+ +[\d.]+ +\d+% +(\S+) +\S+ +\S+ \w+ +\d+  (.*)$", table, re.MULTILINE)[::-1])
     assert calls["12"].startswith("total += sum") and any("u = sin(u)" in line for line in calls.values()), table
+
+
+def test_a_save_of_nested_members_is_counted_once(tessel):
+    program = tessel.write("""var total = 0.0
+each s in 0..4 {
+  each k in 0..3 {
+    var u: [0..100] f64 = s + k
+    iterate t in 0..500 { u = sin(u) }
+    total += sum(u)
+  }
+}
+print total""")
+    table = tessel("run", program, "-n", 2, "--simulate-machines", 2, "--profile").stderr
+    run_s = sum(map(float, re.search(r"(\S+) s of set-up and (\S+) s of solving", table).groups()))
+    assert float(re.search(r"Busy time: (\S+) s", table)[1]) < 1.5 * run_s, table
