@@ -47,7 +47,11 @@ Tessel's time on 8 processes over the twin's on 8 threads, small and large, on a
 | `particle_in_cell` | 2.12, 2.66 | 1.89, 1.61 | |
 | `similar_songs`, `shop_orders` | 1.22, 1.17; 3.37, 4.00 | 1.19, 1.19; 3.20, 4.03 | They pick rows, as before |
 
+**It did not shorten compiling, or the source.** Four programs took 5.4, 2.0, 4.1 and 3.9 s of processor time to compile before, and 4.9, 1.8, 4.7 and 3.3 after (one cold run each, with other changes between).
+`lower/` lost 476 lines, but `src/` gained 400.
+
 ## What went wrong
+- Two planted bugs, a shared copy that is never renewed and a trial that stores in earnest to what it reads, each fail `tests/runtime/test_large_tables.py`. But 100 programs of `compare.py --as-large` passed with both.
 - **An old bug.** `1 div k + halvings(k)` hung for `k = 0`, since C++ may evaluate the call first. Only the fetching version had ordered its checks, so the test passed on four processes and nobody had tried one. `ir/evaluation_order` now serves all code.
 - Trials first went by slabs. A chain of 300 links then repeated all the good blocks of its slab 300 times. Counting those as useful never gave up, and counting them as waste gave up too soon. Now each block is tried until it is complete.
 - A search forgets old elements after its first trial, so blocks that were complete must be tried again.
@@ -58,4 +62,5 @@ Tessel's time on 8 processes over the twin's on 8 threads, small and large, on a
 - A search that stores in place, groups by key or runs along lines computes everything twice on each trip, in scalar code. Skip the trial when nothing that feeds a subscript has changed. Reads that stay near their tile, as in advection, would be better served by a box and the fast kernel.
   None of this was timed on several machines.
 - Private loops, and arrays that are given to C, still take a copy for each process. They could use `SharedCopy`.
+- Give `tests/random/programs.py` a large table that changes while a loop looks it up.
 - Large messages could ask for huge pages too.
