@@ -118,3 +118,6 @@ The runs went new, old, new, where the old build is 20388423, and the new one al
 **What it showed besides:** each run named 6 to 9 stragglers in 85 s, and swapped two or three. The named had round trips of 10 to 35 ms. A node that shares its only core with a yielding worker and its tunnels may well be that slow, so we cannot say whether those were false.
 
 An independent check found that **a frozen usher delays a start of 44 machines by 20 to 27 s:** its guests wait 5 s, and the coordinator waits four times as long as the first arrivals took. The answers are right. That is not mended.
+
+That last form was then run once at 1/128, at a load of about 50: **250 machines started in 129 s,** where patience alone had taken 47. So it did not collapse, but the ushers gained nothing there. The keeper spent 3.3 ms on each machine,
+so the guests seem to have waited out their minute and then called by themselves; we did not find out why. At 1/32, starts took 1.4 and 2.2 s, against 3.4 before patience and ushers, but half of the work was done before the coordinator was held.
