@@ -209,6 +209,7 @@ std::optional<protocol::Health> FakeCrew::health() {
   if (workshop_.lossy.contains(host)) health.lost_per_s = 5, health.lost_share = 0.01f;
   if (workshop_.stuttering.contains(host)) health.still = 0.7f + 0.1f * blur();
   health.age_s = float(now_s() - epoch_->opened_s);
+  if (workshop_.narrow.contains(host) && int(health.age_s) % 3 != 0) health.round_trip_s = 1e-3f;
   if (epoch_->started) health.working = 0.48f * float(work() / workshop_.iteration_time);
   const std::chrono::duration<double> busy = disk_.time_busy() - first.disk_busy;
   health.disk_busy = float(busy.count() / std::max(now_s() - first.time_s, 1e-3));

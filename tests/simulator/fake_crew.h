@@ -31,6 +31,7 @@ struct Workshop {
   std::set<int> stuttering;     // Hosts that stand still most of the time.
   std::map<int, Time> hangs;    // On these hosts, each write of an output takes so long.
   bool hangs_use_files = true;  // Otherwise they are calls of C.
+  std::set<int> narrow;         // Hosts whose delay shows in only every third second's reading.
   std::set<int> lossy;          // Hosts whose gauges count lost packets.
   std::set<int> sluggish;       // Hosts whose workers take twice as long, which no gauge shows.
   std::set<int> heavy;          // Tiles that take twice as long on any host.

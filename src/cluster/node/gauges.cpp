@@ -73,6 +73,15 @@ void keep_best(float& best, float time) {
 
 }  // namespace
 
+/// Multiples of the golden ratio spread more evenly than random numbers.
+std::chrono::microseconds delay_of_pings(std::chrono::system_clock::time_point tick) {
+  constexpr std::chrono::microseconds kLongest = protocol::kTickLength * 9 / 10;
+  constexpr std::int64_t kStep = kLongest.count() * 618'034 / 1'000'000 | 1;
+  const std::int64_t number =
+      (tick.time_since_epoch() + protocol::kTickLength / 2) / protocol::kTickLength;
+  return std::chrono::microseconds(number * kStep) % kLongest;
+}
+
 void Gauges::note_round_trip(const std::string& other, std::chrono::duration<double> time) {
   constexpr double kLateS = 0.05;
   Sample::Trips& trips = running_.trips[other];

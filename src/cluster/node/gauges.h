@@ -14,6 +14,11 @@
 
 namespace tessel::node {
 
+/// How long after the tick at that time its round trips are timed. On the ticks themselves they
+/// could fall into step with the iterations, and never meet the queue that those cause. It is the
+/// same on all machines, for the reason that `Loop::in_step` gives.
+std::chrono::microseconds delay_of_pings(std::chrono::system_clock::time_point tick);
+
 /// For one epoch.
 class Gauges {
  public:

@@ -298,8 +298,13 @@ class Node {
   }
 
   void time_round_trips() {
-    for (const protocol::Peer& peer : crew_.next_to_time())
-      mesh_.send(peer, protocol::Ping{.sent_ns = now_ns()});
+    const std::set<protocol::Peer> peers = crew_.next_to_time();
+    if (peers.empty()) return;
+    pings_ = loop_.after(delay_of_pings(std::chrono::system_clock::now()), [this, peers] {
+      if (status_) return;
+      for (const protocol::Peer& peer : peers)
+        mesh_.send(peer, protocol::Ping{.sent_ns = now_ns()});
+    });
   }
 
   void look_at_clock() {
@@ -485,6 +490,7 @@ class Node {
   int unwritten_restarts_ = 0, standing_ = 0;
   std::optional<ExitStatus> status_;
   std::vector<net::Wait> waits_;
+  net::Wait pings_;
   std::map<protocol::Peer, net::Wait> askers_;  // For the status, until they are answered.
 };
 

@@ -131,6 +131,7 @@ class Coordinator {
     std::deque<std::int64_t> iterations;  // At each of the last few reckonings.
     double best_rate = 0;                 // Over those, in iterations a second.
     std::map<Peer, float> reckoned_s;     // The age of each machine's last reading.
+    std::map<Peer, float> slow_link_s;    // And of the last in which its network was slow.
     std::optional<Crash> crash;
     std::optional<Ailment> ailment;
     std::optional<Handover> handover;

@@ -72,6 +72,7 @@ class Baseline {
   Slowness lag_of(const Health& machine) const;
   /// Whether its disk alone has stood for longer than a healthy one does.
   bool has_hung_disk(const Health& machine) const;
+  double slowdown() const { return slowdown_; }
   /// Nodes on the same processors hinder one another, and would wherever their ranks went.
   bool is_crowded(const Health& machine) const {
     return shared_processors_.contains(machine.processors);

@@ -237,7 +237,6 @@ void Leader::hasten() {
   order(Hold{gate_.saved_point()});
 }
 
-/// For the end of the iteration under way, however long that takes.
 void Leader::hasten_at_leisure() {
   if (hastened_) return;
   hasten();
@@ -326,7 +325,10 @@ void Leader::tick(std::int64_t reached, bool disks_work) {
   go_on_if_chosen();                 // A smaller configuration may need fewer spares.
   if (awaits_client_) ask_client();  // It may be a new one.
   if (++since_save_ >= job_.save_period_s * ticks::second || stopping_for_) hasten();
-  if (saved_ && pacer_.is_cheap_to_save(reached_ - saved_->iteration)) hasten_at_leisure();
+  // News of iterations comes only with heartbeats, so ticks tell sooner how much work is unsaved.
+  if (saved_ && reached_ > saved_->iteration &&
+      pacer_.is_cheap_to_save(double(since_save_) / ticks::second))
+    hasten_at_leisure();
   urge_if_overdue();
   if (!stopping_for_) return;
   ++*stopping_for_;

@@ -37,6 +37,8 @@ class Leader {
   void tick(std::int64_t reached, bool disks_work);
   /// Brings the next save forward, to the end of the current iteration. See pacing.h.
   void hasten();
+  /// The same, but it waits for that end however long it takes.
+  void hasten_at_leisure();
   /// Nothing until the epoch has made a new save.
   const std::optional<Needs>& needs() const { return needs_; }
   /// Makes a save that no worker has passed, holds them there, and then is `at_rest`.
@@ -90,7 +92,6 @@ class Leader {
   void release(const Report& recorded);
   void note_archived();
   bool is_archiving_last_save() const { return last_commit_ && archival_; }
-  void hasten_at_leisure();
   void retime(const Report& held);
   void urge_if_overdue();
   void time_iterations(std::int64_t reached);

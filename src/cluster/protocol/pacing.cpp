@@ -90,14 +90,13 @@ Gate Pacer::next_gate(const Gate& last, std::int64_t saved, const Pace& pace, do
   return gate_for(saved, std::max(interval, last.limit - saved), safe);
 }
 
-bool Pacer::is_cheap_to_save(std::int64_t iterations) const {
+bool Pacer::is_cheap_to_save(double unsaved_s) const {
   constexpr double kLeastS = 0.5, kMostCost = 0.002, kMostTimeSaving = 0.1;
   const std::vector<double>& lengths_s = estimates_.lengths_s;
   if (lengths_s.empty() || estimates_.staging_s == 0) return false;
   const double save_s = std::reduce(lengths_s.begin(), lengths_s.end()) / double(lengths_s.size());
   const double cost_s = estimates_.staging_s + estimates_.slowing * save_s;
-  return double(iterations) * estimates_.iteration_s >=
-         std::max({kLeastS, cost_s / kMostCost, save_s / kMostTimeSaving});
+  return unsaved_s >= std::max({kLeastS, cost_s / kMostCost, save_s / kMostTimeSaving});
 }
 
 void Pacer::learn(const Pace& pace) {
@@ -200,8 +199,17 @@ std::int64_t Pacer::longest_safe_interval(std::int64_t saved, double now_s) cons
   }
   const double between =
       (now_s - failures_s_.front()) / (failures_s_.size() - 1) / iteration_s_.median();
-  const double interval = std::min(std::sqrt(2 * cost(kShortestInterval) * between), between / 2);
-  return std::clamp<double>(interval, 1, kMaxUnsavedIterations);
+  const double longest = std::clamp<double>(between / 2, 1, kMaxUnsavedIterations);
+  auto interval =
+      std::int64_t(std::clamp(std::sqrt(2 * cost(kShortestInterval) * between), 1.0, longest));
+  // A short interval is a short lead too, which hides less of a save than the formula reckons.
+  const auto loss = [&](std::int64_t length) {
+    return cost(kMaxUnsavedIterations - length) / double(length) + double(length) / (2 * between);
+  };
+  while (interval < std::min(std::int64_t(longest), kShortestInterval) &&
+         loss(interval + 1) < loss(interval))
+    ++interval;
+  return interval;
 }
 
 }  // namespace tessel::protocol

@@ -68,9 +68,9 @@ class Pacer {
   Gate first_gate();
   /// Called at each save, with the gate so far and what was measured up to its snapshot.
   Gate next_gate(const Gate& last, std::int64_t saved, const Pace& pace, double now_s);
-  /// Whether so many iterations took long enough that saving them now would cost next to nothing.
+  /// Whether so much work is unsaved that saving it now would cost next to nothing.
   /// Such a save is hastened, and not named by a gate, since that would shorten the workers' lead.
-  bool is_cheap_to_save(std::int64_t iterations) const;
+  bool is_cheap_to_save(double unsaved_s) const;
 
  private:
   /// The last few of some measurement, of which some may have been disturbed.

@@ -153,8 +153,16 @@ bool Coordinator::reckon(Leading& phase, const Follower& follower, const Baselin
   if (seconds <= 0) return false;
   // Such nodes mostly share a disk too, and a swap among them seldom helps.
   const double weight = baseline.is_crowded(health) ? 1.0 / 3 : 1;
-  const double cost =
-      found && found->cost - unavoidable >= kLeastCost ? found->cost - unavoidable : 0;
+  double cost = found && found->cost - unavoidable >= kLeastCost ? found->cost - unavoidable : 0;
+  // A reading has ten pings, and often none of them meets a narrow link's queue. So the few between
+  // two that show it count too, as far as the job was seen to be slow.
+  if (cost > 0 && found->resource == Resource::network) {
+    constexpr double kMostMissedS = 3.5;
+    float& last_s = phase.slow_link_s.try_emplace(peer, health.age_s).first->second;
+    const double missed_s = health.age_s - std::exchange(last_s, health.age_s) - seconds;
+    if (missed_s > 0 && missed_s <= kMostMissedS)
+      cost += std::min(cost, baseline.slowdown()) * missed_s / seconds;
+  }
   if (cost > 0) accounts_.charge(name, *found, weight * cost * seconds);
   if (!phase.leader.is_holder(peer)) return cost > 0;
   if (cost == 0) accounts_.credit(name, seconds);
@@ -218,10 +226,16 @@ bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, doub
   const std::string& name = follower.profile.name;
   const Slowness slowness = accounts_.of(name).slowness;
   const double debt_s = accounts_.of(name).slow_s() - usual_s;
-  if (debt_s < kLeastPriceS) return false;
   // A swap repeats the whole set-up. Until one has ended, nobody knows how long that is.
   const Ticks start = last_start_took_.value_or(now_ - phase.since);
   const double start_s = std::max<Ticks>(start, ticks::second) / double(ticks::second);
+  if (debt_s < kLeastPriceS) {
+    // If the next reading may bring the swap, a save now leaves little to be repeated.
+    if (slowness.resource != Resource::disk && phase.leader.is_holder(peer) &&
+        debt_s + slowness.cost >= accounts_.price_for(name, start_s) && can_do_without(follower, 1))
+      phase.leader.hasten_at_leisure();
+    return false;
+  }
   // A slow disk only adds waits, but anything else has slowed the iterations that would be
   // repeated.
   const double iteration_s = phase.leader.pace().iteration_s *

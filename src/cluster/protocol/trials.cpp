@@ -25,7 +25,8 @@ Trials::Finding Trials::observe(const Reading& reading) {
   }
   const double weight = share.calm_s > share.last_s ? 1 : kWeightIfUsual;
   run.seconds += reading.seconds;
-  run.due_s += weight * std::max(0.0, reading.lag - reading.explained) * reading.seconds;
+  run.due_s =
+      std::max(0.0, run.due_s + weight * (reading.lag - reading.explained) * reading.seconds);
   if (run.seconds < kShortestRunS || reading.iteration < run.first_iteration + kFewestIterations)
     return {};
   if (!share.on_trial || share.on_trial == reading.machine) return {run.due_s};

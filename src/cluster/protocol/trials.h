@@ -18,7 +18,7 @@ class Trials {
     std::string machine;
     TileRun tiles;
     double lag = 0;        // The share of the time in which the others waited for it.
-    double explained = 0;  // The share that its gauges have been charged for.
+    double explained = 0;  // The share that its gauges have been charged for, with arrears.
     double seconds = 0;
     std::int64_t iteration = 0;
   };

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <set>
 #include <thread>
 
 #include "cluster/protocol/timing.h"
@@ -52,6 +53,19 @@ TEST(Gauges, SeeACrowdedProcessorABusyDiskAndTheMedianLink) {
   EXPECT_EQ(health.held, 0.5);
   EXPECT_FLOAT_EQ(health.working, 0.75);
   EXPECT_FLOAT_EQ(health.round_trip_s, 0.001);
+}
+
+TEST(Gauges, PingsMeetEveryPartOfAnIterationThatIsInStepWithTheTicks) {
+  const std::chrono::system_clock::time_point start{500'000h};
+  for (const std::chrono::microseconds iteration : {25'000us, 50'000us, 66'667us, 100'000us}) {
+    std::set<std::int64_t> thirds;
+    for (auto tick = start; tick < start + 4s; tick += 2 * protocol::kTickLength) {
+      EXPECT_LT(delay_of_pings(tick), protocol::kTickLength);
+      EXPECT_EQ(delay_of_pings(tick - 5ms), delay_of_pings(tick + 5ms));
+      thirds.insert((tick - start + delay_of_pings(tick)) % iteration * 3 / iteration);
+    }
+    EXPECT_EQ(thirds.size(), 3) << iteration.count();
+  }
 }
 
 TEST(Gauges, TimeManyRoundTripsOnlyAfterALateOne) {

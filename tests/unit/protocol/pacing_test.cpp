@@ -176,6 +176,17 @@ TEST(Pacer, FrequentFailuresShortenTheIntervalUntilTheyCease) {
   EXPECT_EQ(job.settled_interval(), 50);
 }
 
+TEST(Pacer, ButNotBelowTheLeadThatHidesASave) {
+  PacedJob job{{3.5, 0.01}};
+  for (int failures = 0; failures < 9; ++failures) {
+    for (const double end_s = job.now_s + 150; job.now_s < end_s;) job.saves(1);
+    job.fail();
+  }
+  job.saves(10);
+  EXPECT_EQ(job.gate.next_save - job.gate.saved, 4);
+  EXPECT_EQ(job.gate.limit - job.gate.next_save, 4);
+}
+
 TEST(Pacer, KeepsToYoungsIntervalAfterAFailureUnlessThatLetsNoEpochSave) {
   PacedJob job{{0.01, 0.5}};
   for (int failures = 0; failures < 3; ++failures) {

@@ -45,6 +45,21 @@ TEST(Accounts, TwoShortSpellsInARowAreIgnored) {
   EXPECT_EQ(job.cluster.events[Kind::straggler] + job.cluster.events[Kind::resumed], 0);
 }
 
+/// Its iterations take twice as long, so it has cost 3 s after 6.
+TEST(Accounts, ANarrowLinkPaysForTheReadingsThatMissIt) {
+  for (int seed = 0; seed < 6; ++seed) {
+    Rehearsal job(6, 3, "", seed);
+    job.run_for(10s);
+    const int host = job.cluster.holders()[seed];
+    job.cluster.workshop.narrow = {host};
+    job.cluster.referee.slowed(host);
+    job.cluster.network.set_delay(host, 20ms);
+    EXPECT_FALSE(job.await(Kind::resumed, 3s)) << seed;
+    EXPECT_TRUE(job.await(Kind::resumed, 7s)) << seed;
+    EXPECT_FALSE(works(job, host));
+  }
+}
+
 TEST(Accounts, LostPacketsCountRightAfterAnotherMachinesDeath) {
   for (const bool is_coordinator : {false, true}) {
     Rehearsal job(4, 3);
