@@ -127,7 +127,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [What a hidden save costs](what-a-hidden-save-costs.md) | The largest tile's snapshot is most of it; six small changes were kept, and twelve were not |
 | [When to save](pacing-saves.md) | By a save's measured length and work, and by the time between failures |
 | [What a save still costs](the-floor-of-a-save.md) | An empty save costs two thirds of a small one, and the bytes are within a seventh of their floor |
-| [Saves without a record](saves-without-a-record.md) | One record serves a run of quick saves, and a recovery finds the last on the disks |
+| [Saves without a record](saves-without-a-record.md) | It spared a tenth of a small job, but could take a damaged save for an unfinished one, so it was taken out |
 | [The large save](the-large-save.md) | Why no placing of whole saves beats the bound, and what the disk does beside the workers |
 | [A stand-in for a slow disk](a-stand-in-for-a-slow-disk.md) | A spare takes half of its load, without a restart |
 | [The steps of a save](the-steps-of-a-save.md) | A trace, six variants and five predictors; none gained |

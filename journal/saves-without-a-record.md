@@ -1,5 +1,7 @@
 # Saves without a record
 
+**This was built, and [taken out again](#why-it-was-taken-out),** since it weakened promise 3. The code is in afefa6d5 and a86033a8.
+
 **Problem.** On `latency` saves were a third of the job. An *empty* save took 2 ms from the workers, since each wake-up of a node's thread pre-empts a spinning worker, and so stops all.
 A save's chain took 5.5 ms, which is over 25 iterations. [An earlier entry](two-saves-under-way.md#can-the-record-leave-the-chain) had ruled that the record must stay in it.
 
@@ -19,7 +21,7 @@ On a Zen 3 virtual machine three rounds gave 1,134, 1,262 and 1,231 us for 1,710
 **The target was a quarter, and this is 57 to 72% of the time and two thirds of the wake-ups.** The writers are now half of it: each sleeps for its queue, its data, its superblock and its sync.
 
 ## The design
-[`unrecorded_saves.h`](../src/cluster/protocol/unrecorded_saves.h) has the rules. One record says that later saves of the epoch may follow, and a recovery looks for them in the holders' superblocks.
+One record says that later saves of the epoch may follow, and a recovery looks for them in the holders' superblocks.
 The leader grants that while 50 iterations and a save take under 0.15 s. It withdraws it for a stop, a rest, an archive or an interim save. So a large job, or one that was stopped, is recorded as before.
 
 | Question | Options | Why |
@@ -73,3 +75,20 @@ Against 258, 250 and 240:
 A hidden save now costs about 1.4 ms. The first iteration after the snapshot has 0.75: describing 0.1, packing 0.3, and sending and receiving the rest. The writers' and loops' wake-ups have the remainder.
 The chain is the disk: 9.2 MB take 3.4 ms, where its streaming speed would need 1.6. [It is slower beside spinning cores and on fresh data](the-steps-of-a-save.md), and neither can be helped.
 **So an iteration of `latency` cannot go below about 170 us, however fast it computes.** Only fewer bytes move that: `m` takes 38 bits in its thin tiles, for 19 on `grid`.
+
+## Why it was taken out
+We had written the weaker case into the manual as an assumption. That was wrong: a job that goes on silently from an older save breaks the promise, however rare the cause.
+An independent check then showed it on real processes. With the submitter away, a power cut and both copies of one tile spoilt, 3 runs of 12 lost 53, 73 and 83 iterations.
+
+Without a record, a recovery must tell a save that was damaged from one that was never finished. We looked for a way to keep the gain:
+
+| Option | Outcome |
+|---|---|
+| Pause whenever the latest checkpoint is unreadable | A plain power cut tears both copies, so it would need `--accept-older`, which 0.3.0 did not |
+| Sync the data, and only then write and sync the superblock; go back only if a holder shows an intact older one | It would be right for a damaged part. But it puts a second sync back into the chain, twice on each machine, and that is most of what a record costs on two machines. A spoilt superblock, a spoilt manifest and an erased disk each need a rule more |
+| Write the record after the release | Workers would still pass the 50th iteration on the strength of a save that no disk names |
+| **Record every save** | Chosen. It deletes 500 lines, and the referee's waiver |
+
+We tried to time the second option against the other two, and got no figure: the host was disturbed, all three runs passed their time limit, and the script printed only at its end.
+So the price is known only from the table above: about 27 us of `latency`'s 240 an iteration, a part of which the single wake-up for both copies wins back. That and the superblock's place at the end of the queue stay. Larger jobs never went without a record.
+`test_disks.py` now has the case, and fails on afefa6d5's rules.

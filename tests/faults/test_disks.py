@@ -4,7 +4,9 @@ import errno
 import os
 import shutil
 import signal
+import struct
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -108,6 +110,37 @@ def test_flipped_bytes_in_both_copies_pause_the_job_until_one_is_mended(job):
         shutil.copy(path, job.scratch(first) / path.parent.name)
     job.wait_for_recovery()
     job.finish(may_pause=True)
+
+
+def test_so_does_damage_to_both_copies_of_a_save_that_the_submitter_never_heard_of(integer_job):
+    job = integer_job
+    job.tessel.environment["TESSEL_LOW_THRESHOLDS"] = "1"
+    holders = job.start(spares=0).working()
+    get_further(job)
+
+    def last_saved():
+        recorded = [held for name in holders for held in job.verify(name)["checkpoints"] if held["recorded"]]
+        return max((held["iteration"] for held in recorded), default=0)
+
+    nodes = {job.nodes[name].pid for name in holders}
+    for pid in job.tessel.processes():
+        with suppress(ProcessLookupError):
+            if os.getpgid(pid) not in nodes:
+                os.kill(pid, signal.SIGSTOP)
+    for _ in range(3):
+        before = last_saved()
+        wait_until(lambda: last_saved() > before, "a save")
+    job.kill_everything()
+    last = last_saved()
+    assert last > job.events("saved")[-1]["iteration"]
+    for path in job.directory.glob("scratch/*/*/*.copy"):
+        data = bytearray(path.read_bytes())
+        for superblock in 0, 4096:
+            data[superblock] ^= struct.unpack_from("<16xQ", data, superblock)[0] >= last
+        path.write_bytes(data)
+    job.restart()
+    wait_until(lambda: job.events("paused") or job.events("resumed"), "the job to pause or resume")
+    assert not job.events("resumed") and str(last) in job.events("paused")[0]["reason"]
 
 
 def test_a_scratch_directory_erased_under_a_running_node(integer_job):

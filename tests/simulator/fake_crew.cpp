@@ -45,8 +45,7 @@ void FakeCrew::open(const protocol::Roster& roster, int seat, const protocol::Jo
   workshop_.seats[{roster.epoch, seat}] = this;
 }
 
-void FakeCrew::begin_copies(const CheckpointId& from, const protocol::Begin& begin) {
-  if (begin.keeps_old_files) return;
+void FakeCrew::begin_copies(const CheckpointId& from, const protocol::Begin&) {
   const protocol::Roster& roster = epoch_->roster;
   for (const TileRun tiles : {epoch_->tiles, roster.guarded_by(epoch_->seat)})
     disk_.adopt(from, {roster.epoch, tiles});

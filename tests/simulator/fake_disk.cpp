@@ -4,8 +4,6 @@
 
 namespace tessel::simulator {
 
-using checkpoint::Record;
-
 checkpoint::HardState DiskContents::read_hard_state() const {
   checkpoint::HardState whole = hard_state;
   if (whole.record) whole.record->advance(committed);
@@ -109,10 +107,7 @@ void FakeDisk::write_hard_state(const checkpoint::HardState& hard_state, OnWritt
         if (hard_state.record && hard_state.record->epoch == hard_state.promised)
           drive_.old = false;
         drive_.contents.hard_state = hard_state;
-        if (!commits) return;
-        referee_.record_synced(hard_state.store, hard_state.record->checkpoint);
-        referee_.note_waiver(hard_state.store, hard_state.record->epoch,
-                             hard_state.record->last_save == Record::LastSave::maybe_later);
+        if (commits) referee_.record_synced(hard_state.store, hard_state.record->checkpoint);
       },
       std::move(then));
 }

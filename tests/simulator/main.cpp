@@ -3,7 +3,6 @@
 // tessel-simulator lives ...       the same with lives.h in place of schedule.h
 // tessel-simulator histories ...   the same with histories/histories.h
 // tessel-simulator interim ...     the same schedules, with saves between iterations too
-// tessel-simulator quick ...       the same schedules, with saves that get no record
 // tessel-simulator uneven ...      the same schedules, with disks that need stand-ins
 #include <fmt/format.h>
 
@@ -18,13 +17,12 @@ int main(int count, char** words) {
   const std::string_view kind = count > 1 ? words[1] : "";
   const bool plays_commands = kind == "lives" || kind == "histories";
   using tessel::simulator::Saves;
-  const std::map<std::string_view, Saves> ways{
-      {"interim", Saves::also_between}, {"quick", Saves::quick}, {"uneven", Saves::uneven}};
+  const std::map<std::string_view, Saves> ways{{"interim", Saves::also_between},
+                                               {"uneven", Saves::uneven}};
   const bool has_kind = plays_commands || ways.contains(kind);
   count -= has_kind;
   if (count != 2 && count != 3) {
-    fmt::print(stderr, "usage: {} [lives | histories | interim | quick | uneven] SEED [COUNT]\n",
-               words[0]);
+    fmt::print(stderr, "usage: {} [lives | histories | interim | uneven] SEED [COUNT]\n", words[0]);
     return 2;
   }
   words += has_kind;

@@ -126,21 +126,13 @@ void Referee::record_synced(checkpoint::StoreId store, const CheckpointId& check
   if (!checkpoint.is_start()) recorders_[checkpoint].insert(store);
 }
 
-void Referee::note_waiver(checkpoint::StoreId store, Epoch epoch, bool is_waived) {
-  EpochFacts& facts = epochs_.at(epoch);
-  if (is_waived && facts.holders.contains(store))
-    facts.waivers.insert(store);
-  else
-    facts.waivers.erase(store);
-}
-
 bool Referee::is_recorded(const CheckpointId& checkpoint) const {
-  const EpochFacts& epoch = epochs_.at(checkpoint.epoch);
-  std::set<checkpoint::StoreId> recorders = epoch.waivers;
+  std::set<checkpoint::StoreId> recorders;
   for (auto at = recorders_.lower_bound(checkpoint);
        at != recorders_.end() && at->first.epoch == checkpoint.epoch; ++at)
     recorders.insert(at->second.begin(), at->second.end());
   const auto has_it = [&](checkpoint::StoreId store) { return recorders.contains(store); };
+  const EpochFacts& epoch = epochs_.at(checkpoint.epoch);
   return std::ranges::all_of(epoch.holders, has_it) &&
          std::ranges::all_of(epoch.configurations, [&](const checkpoint::Configuration& voters) {
            return 2 * std::size_t(std::ranges::count_if(voters.voters(), has_it)) > voters.size();

@@ -56,8 +56,6 @@ class Referee {
   void copy_synced(int host, const CheckpointId& checkpoint, TileRun tiles);
   void record_begun(const CheckpointId& checkpoint) const;
   void record_synced(checkpoint::StoreId store, const CheckpointId& checkpoint);
-  /// Whether the record that the store has synced says that the epoch's later saves get none.
-  void note_waiver(checkpoint::StoreId store, Epoch epoch, bool is_waived);
   void called_saved(const CheckpointId& checkpoint);
   void workers_started(Epoch epoch, const CheckpointId& from);
   void computed(Epoch epoch, std::int64_t iteration) const;
@@ -101,7 +99,7 @@ class Referee {
   struct EpochFacts {
     CheckpointId from;
     int loaded_tiles = 0;
-    std::set<checkpoint::StoreId> holders, waivers;
+    std::set<checkpoint::StoreId> holders;
     std::vector<checkpoint::Configuration> configurations;  // The last that were proposed.
     job::Point saved = -1, origin;
     std::uint32_t revision = 0;
@@ -112,8 +110,7 @@ class Referee {
   };
   std::optional<std::int64_t> excuse_of(std::span<const Participant> seats) const;
   job::Point owed(Epoch earlier, Epoch later) const;
-  /// Whether all holders, and a majority of the voters, have its record or a later one. A
-  /// holder's waiver counts as one, since a recovery then looks at its copies.
+  /// Whether all holders, and a majority of the voters, have its record or a later one.
   bool is_recorded(const CheckpointId& checkpoint) const;
   void require_two_copies(const CheckpointId& checkpoint, const char* deed) const;
 

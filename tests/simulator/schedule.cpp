@@ -45,12 +45,11 @@ enum class Kind {
 
 bool loses_domains(Kind kind) { return kind == Kind::shaken || kind == Kind::racks; }
 
-Shape draw_shape(Clock& clock, Kind kind, bool is_quick) {
+Shape draw_shape(Clock& clock, Kind kind) {
   protocol::JobTerms job{.processes = 1 + clock.below(9),
                          .machines = 2 + clock.below(3),
                          .spares = kind == Kind::lasting ? 1 + clock.below(2) : clock.below(3),
-                         .fan_out = 1 + clock.below(4),
-                         .quick_saves_s = is_quick ? 1e9 : 0};
+                         .fan_out = 1 + clock.below(4)};
   if (kind == Kind::divided) {
     job.machines = 2;
     job.spares = 3 + clock.below(3);
@@ -87,12 +86,11 @@ class Schedule {
   Schedule(std::uint64_t seed, Kind kind, std::ostream* trace, Saves saves)
       : clock_(seed),
         kind_(kind),
-        shape_(draw_shape(clock_, kind_,
-                          saves == Saves::quick || (saves == Saves::uneven && seed % 2 == 0))),
+        shape_(draw_shape(clock_, kind_)),
         cluster_(clock_, shape_, trace),
         faults_(cluster_) {
     cluster_.workshop.makes_interim_saves =
-        saves == Saves::also_between || (saves >= Saves::quick && seed % 4 == 0);
+        saves == Saves::also_between || (saves == Saves::uneven && seed % 4 == 0);
     // Where most machines are slow, none is swapped.
     cluster_.workshop.has_uneven_disks = saves == Saves::uneven && kind != Kind::stuttering;
     if (seed >= kFirstSeedWithUshers) cluster_.network.hosts_an_usher = 2 + int(seed % 3);

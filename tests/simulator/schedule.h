@@ -55,10 +55,9 @@ struct Totals {
   double simulated_s = 0;
 };
 
-/// If they are `quick`, all that may go without a record do. Every fourth such schedule has some
-/// between iterations too. If they are `uneven`, every third disk says that it is slow while it has
-/// two shares, and every second schedule is as a quick one.
-enum class Saves { at_iterations, also_between, quick, uneven };
+/// If they are `uneven`, every third disk says that it is slow while it has two shares, and every
+/// fourth schedule has saves between iterations too.
+enum class Saves { at_iterations, also_between, uneven };
 
 /// From this seed on, new nodes ask an usher first, as those of a large job do.
 inline constexpr std::uint64_t kFirstSeedWithUshers = 10'000'000'000;

@@ -54,7 +54,6 @@ void Record::settle() {
 void Record::advance(const CheckpointId& committed) {
   if (committed.epoch != epoch) return;
   checkpoint = std::max(checkpoint, committed);
-  if (last_save == LastSave::maybe_earlier) last_save = LastSave::this_one;
   if (revision == 0) settle();  // Nothing is committed before the first revision is settled.
 }
 

@@ -103,13 +103,6 @@ struct RecordVersion {
 
 /// Says that `checkpoint` is whole on two machines, and who may go on from it.
 struct Record {
-  /// How the last save stands to `checkpoint`. See protocol/unrecorded_saves.h.
-  enum class LastSave : std::uint8_t {
-    this_one,
-    maybe_later,    // The epoch's later saves get no record.
-    maybe_earlier,  // A recovery has found this one on the disks, and it may have only one copy.
-  };
-
   Epoch epoch;
   std::uint32_t revision = 0;  // Counts the changes of `configurations` within the epoch.
   CheckpointId checkpoint;
@@ -124,23 +117,14 @@ struct Record {
   /// The first epoch that began from the same checkpoint as this one. Only reading a checkpoint
   /// proves it, so all earlier epochs' copies stay until it is saved again.
   Epoch first_attempt;
-  LastSave last_save = LastSave::this_one;
 
   RecordVersion version() const { return {epoch, checkpoint, revision}; }
   /// The epoch has begun. Keeps only the last configuration.
   void settle();
   /// Names `committed` instead, if that is a later checkpoint of its own epoch.
   void advance(const CheckpointId& committed);
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    const auto flags = std::uint8_t(int(awaits_client) | int(last_save) << 1);
-    std::uint8_t stored = flags;
-    archive(epoch, revision, checkpoint, configurations, generation, stored, first_attempt);
-    if (stored == flags) return;
-    awaits_client = (stored & 1) != 0;
-    last_save = LastSave(stored >> 1);
-  }
+  TESSEL_FIELDS(epoch, revision, checkpoint, configurations, generation, awaits_client,
+                first_attempt)
 };
 
 /// What a node must not forget when it restarts.

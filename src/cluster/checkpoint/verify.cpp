@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 #include <set>
 
 #include "base/errors.h"
@@ -72,32 +71,19 @@ std::set<std::string> other_disks_of(const std::filesystem::path& directory) {
   return folders;
 }
 
-/// If later saves go without a record, it names the latest that all the store's copies have come
-/// to.
-std::optional<Record> record_in(const std::filesystem::path& directory) {
-  const Store store(directory);
-  std::optional<Record> record = store.hard_state().record;
-  if (!record || record->last_save != Record::LastSave::maybe_later) return record;
-  std::map<TileRun, CheckpointId> latest;
-  for (const auto& [checkpoint, tiles] : store.holdings())
-    if (checkpoint.epoch == record->epoch) latest[tiles] = std::max(latest[tiles], checkpoint);
-  if (!latest.empty()) record->advance(std::ranges::min(latest | std::views::values));
-  return record;
-}
-
 void verify_store(const std::filesystem::path& directory, nlohmann::json& result) {
   constexpr int kAttempts = 20;
   std::optional<Record> record;
   AllFindings found;
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
-    record = record_in(directory);
+    record = Store(directory).hard_state().record;
     found.clear();
     for (const CopyName& name : copies_in(directory)) {
       check_copy(*read_copy(directory / name.file_name()), name,
                  record ? record->checkpoint : CheckpointId(), found);
     }
     // If the record has moved on, what seems damaged may just have been overwritten.
-    std::optional<Record> later = record_in(directory);
+    std::optional<Record> later = Store(directory).hard_state().record;
     if (!record || !later || later->version() == record->version()) break;
   }
 

@@ -193,42 +193,21 @@ using Failures = std::set<std::tuple<std::string, CheckpointId, TileRun>>;
 /// The furthest iteration that is known to be saved. What an earlier generation saved is given up.
 protocol::Witness last_saved(const std::vector<Source>& sources, protocol::Witness saved) {
   for (const Source& source : sources)
-    if (const auto& record = source.listing.record;
-        record && record->last_save != checkpoint::Record::LastSave::maybe_earlier)
+    if (const auto& record = source.listing.record)
       saved.include(
           {record->checkpoint.iteration, record->checkpoint.epoch.number, record->generation});
   return saved;
 }
 
-CheckpointId latest_held(const std::vector<Source>& sources) {
-  CheckpointId latest;
-  for (const Source& source : sources)
-    for (const auto& [id, run] : source.listing.holdings) latest = std::max(latest, id);
-  return latest;
-}
-
-/// Those that may have saved more than their records say: protocol/unrecorded_saves.h.
-std::set<checkpoint::Epoch> unrecorded_epochs(const std::vector<Source>& sources,
-                                              const protocol::Witness& saved) {
-  std::set<checkpoint::Epoch> epochs;
-  for (const Source& source : sources)
-    if (const auto& record = source.listing.record;
-        record && record->last_save != checkpoint::Record::LastSave::this_one &&
-        record->generation == saved.generation && record->epoch.number >= saved.epoch)
-      epochs.insert(record->checkpoint.epoch);
-  return epochs;
-}
-
 /// The furthest of which every tile seems to be at hand. A copy may also hold one that is not
 /// saved. An archive may be ahead of all that is known, but what an earlier epoch put there beyond
-/// the last save was given up. So may the copies of the `unrecorded` epochs.
+/// the last save was given up.
 std::optional<Choice> choose(const std::vector<Source>& sources, const protocol::Witness& saved,
-                             int tiles, const Failures& failures,
-                             const std::set<checkpoint::Epoch>& unrecorded = {}) {
+                             int tiles, const Failures& failures) {
   std::map<CheckpointId, std::map<TileRun, std::vector<const Source*>>> holders;
   for (const Source& source : sources)
     for (const auto& [id, run] : source.listing.holdings)
-      if ((id.iteration <= saved.iteration || (unrecorded.contains(id.epoch) && id.interim == 0) ||
+      if ((id.iteration <= saved.iteration ||
            (source.is_archive && id.epoch.number >= saved.epoch)) &&
           !failures.contains({source.name(), id, run}))
         holders[id][run].push_back(&source);
@@ -328,8 +307,7 @@ SavedCopies read_last_save(const Ledger& ledger, const CopySearch& search) {
   std::optional<Poll> nodes;  // Only asking them needs the job's key.
   if (search.asks_nodes && !directory.addresses(1).empty()) nodes.emplace(directory);
   Failures failures;
-  std::int64_t wanted = 0;
-  std::pair<std::int64_t, CheckpointId> seen_in_vain(-1, {});
+  std::int64_t wanted = 0, seen_in_vain = -1;
   for (int tries = 0; tries < kLeastTries || net::Clock::now() < deadline; ++tries) {
     const std::vector<Source> remote = nodes ? nodes->ask() : std::vector<Source>();
     std::vector<Source> sources = sources_here(search, directory.job_name());
@@ -337,19 +315,16 @@ SavedCopies read_last_save(const Ledger& ledger, const CopySearch& search) {
     const protocol::Witness last = last_saved(sources, witnessed);
     const std::int64_t saved = last.iteration;
     if (tries == 0) wanted = saved;
-    std::optional<Choice> choice = choose(sources, last, search.tiles, failures);
-    if (!choice || choice->checkpoint.iteration < saved)
-      choice = choose(sources, last, search.tiles, failures, unrecorded_epochs(sources, last));
+    const std::optional<Choice> choice = choose(sources, last, search.tiles, failures);
     // The machines of a job that goes on may have answered at different saves.
-    const std::pair seen(saved, latest_held(sources));
-    const bool is_final = seen == seen_in_vain;
+    const bool is_final = saved == seen_in_vain;
     if (choice && (choice->checkpoint.iteration >= wanted || (is_final && search.accepts_older))) {
       if (search.most_bytes) require_at_most(*search.most_bytes, *choice);
       if (auto copies = read(*choice, parts_wanted(ledger), failures)) return std::move(*copies);
     } else if (is_final) {
       refuse(ledger, saved, choice);
     } else {
-      seen_in_vain = seen;
+      seen_in_vain = saved;
     }
   }
   throw Refusal(

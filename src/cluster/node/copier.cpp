@@ -36,10 +36,6 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
 
   void begin(Whereabouts whereabouts) {
     whereabouts_ = std::move(whereabouts);
-    if (whereabouts_.keeps_old_files) {
-      own_.keep_old_files();
-      guarded_.keep_old_files();
-    }
     if (guarded_.name().tiles.empty()) return;
     start_writers(guarded_);
     start_thread([this] {
@@ -158,7 +154,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   }
 
   std::vector<Origin> archived_copies() {
-    const auto& [from, sources, archive, all_tiles, is_archived, keeps_old_files] = whereabouts_;
+    const auto& [from, sources, archive, all_tiles, is_archived] = whereabouts_;
     if (archive.empty()) return {};
     ++archive_reads;
     // That is this machine's trouble, and no reason to give the checkpoint up.

@@ -35,8 +35,7 @@ class Copier {
     std::vector<protocol::CopySource> sources;  // Other machines.
     std::string archive;                        // The job's directory there, or empty.
     int all_tiles = 0;
-    bool is_archived = false;      // It has been seen there.
-    bool keeps_old_files = false;  // As in protocol::Begin.
+    bool is_archived = false;  // It has been seen there.
   };
   /// These are called on the loop, and not after the copier is destroyed.
   struct Handlers {

@@ -113,8 +113,7 @@ void Crew::begin_copies(const checkpoint::CheckpointId& from, const protocol::Be
   std::erase_if(others, [&](const protocol::CopySource& source) {
     return source.peer == epoch_->roster.seats.at(epoch_->seat).peer;
   });
-  epoch_->copier->begin({from, std::move(others), job.archive, job.tiles, job.has_archived(from),
-                         begin.keeps_old_files});
+  epoch_->copier->begin({from, std::move(others), job.archive, job.tiles, job.has_archived(from)});
 }
 
 void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {

@@ -119,7 +119,6 @@ void HeldCopy::settle(const checkpoint::Owed& owed, std::span<const std::byte> b
 
 std::optional<Planner> HeldCopy::adopt() try {
   { std::lock_guard earlier_writes_have_ended(store_->writing); }
-  if (!may_adopt_) return std::nullopt;
   const auto file = store_->directory / checkpoint::CopyName{from_.epoch, name_.tiles}.file_name();
   const auto found = checkpoint::find_intact(file, from_, [this](const auto& read) {
     expect_open();

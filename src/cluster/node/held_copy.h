@@ -50,8 +50,6 @@ class HeldCopy {
   /// What it has claimed of the disks at the last save, apart from optional parts.
   std::uint64_t claimed_bytes() const { return claimed_bytes_; }
 
-  /// So `begin` adopts no file, since the next save would overwrite its other checkpoint.
-  void keep_old_files() { may_adopt_ = false; }
   /// Adopts or gathers the checkpoint from which the epoch begins, unless that is the job's start.
   /// `origins` are tried after this machine's own files. Optional parts are left for
   /// `fetch_the_rest`.
@@ -96,7 +94,6 @@ class HeldCopy {
   const std::shared_ptr<checkpoint::CopyWriter> writer_;  // Only this writes with it.
   std::atomic<bool> is_closed_ = false, is_beginning_ = true, has_saved_ = false;
   HeldCopy* other_ = nullptr;
-  bool may_adopt_ = true;
   std::atomic<std::uint64_t> claimed_bytes_ = 0, gathered_bytes_ = 0, optional_bytes_ = 0;
   std::atomic<bool> takes_optional_ = true, has_holes_ = false;
   std::function<void()> the_rest_;

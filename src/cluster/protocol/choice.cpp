@@ -6,7 +6,6 @@
 #include <map>
 
 #include "cluster/protocol/seating.h"
-#include "cluster/protocol/unrecorded_saves.h"
 
 namespace tessel::protocol {
 namespace {
@@ -20,8 +19,7 @@ constexpr std::uint32_t kLeap = 100'000;
 /// The latest record, passing over those of a side that fell behind during an even split. It is
 /// behind too if the other side has saved the same iteration again, and removed the older copies.
 /// Those of a generation that was given up count for nothing.
-std::optional<Record> latest_record(const JobTerms& job, Candidates candidates,
-                                    const Circumstances& now) {
+std::optional<Record> latest_record(Candidates candidates, const Circumstances& now) {
   auto worth = [&](const Record& record) {
     const Epoch epoch = record.checkpoint.epoch;
     const std::int64_t iteration = record.checkpoint.iteration;
@@ -31,19 +29,13 @@ std::optional<Record> latest_record(const JobTerms& job, Candidates candidates,
     return std::tuple(record.checkpoint.point() >= now.witnessed.point(), !is_superseded,
                       record.version());
   };
-  std::map<Epoch, const Record*> by_epoch;
+  const Record* latest = nullptr;
   for (const Candidate& candidate : candidates) {
     const auto& record = candidate.promise->record;
     if (!record || record->generation < now.witnessed.generation) continue;
-    const Record*& last = by_epoch[record->epoch];
-    if (!last || record->version() > last->version()) last = &*record;
+    if (!latest || worth(*record) > worth(*latest)) latest = &*record;
   }
-  std::optional<Record> latest;
-  for (const auto& [epoch, last] : by_epoch) {
-    Record record = with_last_save(*last, job.tiles, candidates, now);
-    if (!latest || worth(record) > worth(*latest)) latest = std::move(record);
-  }
-  return latest;
+  return latest ? std::optional(*latest) : std::nullopt;
 }
 
 /// Empty if `fit` may speak for `configuration`, and otherwise why not.
@@ -303,8 +295,7 @@ void add_configuration(Choice& choice, Candidates seated) {
 
 std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates,
                                       const Circumstances& now) {
-  const std::optional<Record> record =
-      job.saves ? latest_record(job, candidates, now) : std::nullopt;
+  const std::optional<Record> record = job.saves ? latest_record(candidates, now) : std::nullopt;
   const Fit fit = fit_ones(job, candidates, record);
   const std::string excuse = fit.excuse.empty() ? "" : fit.excuse + ", so ";
 
@@ -329,8 +320,6 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
       if (choice.record.checkpoint == record->checkpoint &&
           record->checkpoint.epoch != record->epoch)
         choice.record.first_attempt = record->first_attempt;
-      if (choice.record.checkpoint == record->checkpoint)
-        choice.record.last_save = record->last_save;
       choice.record.configurations = record->configurations;
       choice.changes = changes_of(*record, candidates).value_or(job::Changes());
       const bool changes_sides = now.watched && now.accepted_by_client > record->epoch;

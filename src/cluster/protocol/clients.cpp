@@ -38,7 +38,6 @@ void Clients::hear(const Peer& client, const Logged& logged) {
 }
 
 void Clients::tick(int patience) {
-  tell_waiting_saves();
   for (auto& [client, silence] : silences_) ++silence;
   std::erase_if(silences_, [&](auto& one) { return one.second >= patience; });
 }
@@ -59,15 +58,9 @@ void Clients::tell(Event event) {
   for (const auto& [client, silence] : silences_) keep(told_[client].events);
 }
 
-void Clients::tell_saved(const Witness& saved, bool may_wait) {
+void Clients::tell_saved(const Witness& saved) {
   saved_.include(saved);
-  waiting_saves_.push_back(
-      {.kind = Event::Kind::saved, .iteration = saved.iteration, .saved = saved_});
-  if (!may_wait) tell_waiting_saves();
-}
-
-void Clients::tell_waiting_saves() {
-  for (const Event& event : std::exchange(waiting_saves_, {})) broadcast(event);
+  tell({Event::Kind::saved, saved.iteration});
 }
 
 void Clients::note_held(const job::HeldWrites& held) {
@@ -168,7 +161,6 @@ std::vector<job::Output> Clients::outputs() const {
 }
 
 void Clients::broadcast(const Message& message) {
-  tell_waiting_saves();
   for (const auto& [client, silence] : silences_) messenger_.send(client, message);
 }
 

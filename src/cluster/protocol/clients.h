@@ -31,9 +31,7 @@ class Clients {
   void tick(int patience);
 
   void tell(Event event);
-  /// News that `may_wait` goes out with the next tick, or with any other news. Each message wakes
-  /// the client, which takes a core from the workers if they share its machine.
-  void tell_saved(const Witness& saved, bool may_wait = false);
+  void tell_saved(const Witness& saved);
   /// As `tell_saved`, for what is no news to a client.
   void note(const Witness& saved) { saved_.include(saved); }
   /// These two come in either order. Clients hear of the writes once both name one point.
@@ -62,7 +60,6 @@ class Clients {
   void keep_only(std::int64_t lines);
   std::vector<job::Output> outputs() const;
   void tell_held();
-  void tell_waiting_saves();
   void forget_lines(std::int64_t logged);
   void send_lines(const Peer& client, std::int64_t first, std::int64_t end);
 
@@ -76,7 +73,6 @@ class Clients {
   std::map<Peer, Told> told_;
   std::map<Peer, int> silences_;
   std::deque<Event> untold_;
-  std::vector<Event> waiting_saves_;
   std::deque<std::string> lines_;
   std::vector<job::Input> inputs_;  // Each client hears of all these before any line.
   std::set<std::pair<std::string, std::uint64_t>> input_hashes_;

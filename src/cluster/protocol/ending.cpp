@@ -17,7 +17,6 @@
 
 #include "cluster/protocol/coordinator.h"
 #include "cluster/protocol/timing.h"
-#include "cluster/protocol/unrecorded_saves.h"
 
 namespace tessel::protocol {
 
@@ -49,8 +48,6 @@ void Coordinator::finish(Outcome outcome) {
   }
   outcome.saved = clients_.witnessed();
   if (leader()) record_ = leader()->record();
-  if (record_ && preparing())
-    record_ = with_last_save(*record_, job_.tiles, candidates_of(*preparing()), circumstances());
   if (record_) outcome.epoch = record_->epoch;
   const bool halts = job_.saves && (leader() || outcome.stopped);
   for (const auto& [peer, follower] : followers_)

@@ -5,11 +5,6 @@
 #include "cluster/protocol/timing.h"
 
 namespace tessel::protocol {
-namespace {
-
-constexpr auto kMaybeLater = Record::LastSave::maybe_later;
-
-}  // namespace
 
 Leader::Leader(Messenger& messenger, Clients& clients, const JobTerms& job, Archiving& archiving,
                Pacer& pacer, Choice choice, std::int64_t now)
@@ -132,8 +127,7 @@ void Leader::begin() {
   std::int64_t from = origin().iteration;
   gate_ = origin().is_start() ? pacer_.first_gate() : Gate{from, from, from};
   gate_.saved_interim = origin().interim;
-  order(Begin{gate_, std::move(choice_.sources), choice_.accept_older, record().generation,
-              record().last_save == Record::LastSave::maybe_earlier});
+  order(Begin{gate_, std::move(choice_.sources), choice_.accept_older, record().generation});
 }
 
 void Leader::introduce(std::vector<WorkerContact> workers) {
@@ -164,17 +158,10 @@ void Leader::commit(job::Point point) {
     commit.archive = last_commit_ ? Commit::Archive::at_once : Commit::Archive::beside_the_workers;
     archival_ = {point};
   }
-  const bool is_routine = !stopping_for_ && !wants_rest_ && point.interim == 0 &&
-                          point > origin().point() && commit.archive == Commit::Archive::no;
-  if (is_routine && pacer_.longest_period_s() < job_.quick_saves_s) commit.last_save = kMaybeLater;
-  const bool is_unrecorded = commit.last_save == kMaybeLater && record().last_save == kMaybeLater;
   committing_ = point;
-  if (!is_unrecorded) order(commit);
-  replicator_.commit(point, commit.last_save);
+  order(commit);
+  replicator_.commit(point);
   proposed_ = replicator_.record().version();
-  if (!is_unrecorded) return;
-  acceptance_ = {.stage = Milestone::recorded, .point = point};
-  go_on_if_chosen();
 }
 
 void Leader::release(const Report& recorded) {
@@ -184,8 +171,7 @@ void Leader::release(const Report& recorded) {
   // Members may need many saves a second, so those within one iteration are told once a period.
   const bool is_due = since_announcement_ >= job_.save_period_s * ticks::second;
   clients_.tell_saved({saved_->iteration, roster().epoch.number, record().generation,
-                       is_due || last_commit_ || saved_->is_shortcut() ? saved_->interim : 0},
-                      /*may_wait=*/record().last_save == kMaybeLater);
+                       is_due || last_commit_ || saved_->is_shortcut() ? saved_->interim : 0});
   if (is_due && saved_->iteration == gate_.saved && *saved_ > gate_.saved_point())
     clients_.tell({.kind = Event::Kind::saved, .iteration = saved_->iteration, .is_interim = true});
   clients_.note_released(*saved_);

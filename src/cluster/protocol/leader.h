@@ -20,8 +20,6 @@ namespace tessel::protocol {
 ///   recorded  every holder has synced that record; the `Replicator` sees to a majority
 ///   Release   so it is saved: clients hear of it, and the workers may go on
 ///
-/// Saves that follow one another quickly leave out the middle two: see unrecorded_saves.h.
-///
 /// Any failure of a holder ends the epoch, and the leader with it.
 class Leader {
  public:

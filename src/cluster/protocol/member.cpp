@@ -218,16 +218,12 @@ void Member::introduce(const Listing& listing, int child) {
 
 void Member::take(const Commit& commit) {
   if (!job_->saves) return;
-  Record& record = *hard_state_.record;
-  record.advance(CheckpointId::at(roster_.epoch, commit.point));
-  Disk::OnWritten then = once_written([this, commit](Disk::Written) {
-    if (commit.archive != Commit::Archive::no) return archive(commit);
-    report(Milestone::recorded, {.point = commit.point});
-  });
-  if (std::exchange(record.last_save, commit.last_save) == commit.last_save)
-    world_.disk.write_commit(record.checkpoint, std::move(then));
-  else
-    world_.disk.write_hard_state(hard_state_, std::move(then));
+  hard_state_.record->advance(CheckpointId::at(roster_.epoch, commit.point));
+  world_.disk.write_commit(hard_state_.record->checkpoint,
+                           once_written([this, commit](Disk::Written) {
+                             if (commit.archive != Commit::Archive::no) return archive(commit);
+                             report(Milestone::recorded, {.point = commit.point});
+                           }));
 }
 
 /// The job waits until the copy may be overwritten, and goes on if the archive fails.
@@ -275,9 +271,6 @@ void Member::end_archiving(std::string error) {
 void Member::take(const Release& release) {
   gate_ = release.gate;
   if (job_->saves) saved_ = {gate_.saved, 0, hard_state_.record->generation};
-  // A stand-in gets no `Commit`, so its record may not say that later saves go without one.
-  if (job_->saves && !roster_.is_spare(seat_))
-    hard_state_.record->advance(CheckpointId::at(roster_.epoch, gate_.saved_point()));
   if (release.relief) take(*release.relief);
   world_.crew.release(release.gate);
   prune({});

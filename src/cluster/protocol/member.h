@@ -102,7 +102,7 @@ class Member {
 
   World world_;
   Peer self_, coordinator_;
-  checkpoint::HardState hard_state_;  // As its writes will leave it, but for unrecorded saves.
+  checkpoint::HardState hard_state_;  // As it will be on disk once all writes are done.
   Phase phase_ = Phase::outside;
   std::uint64_t visit_ = 0;        // Counts departures, to tell stale callbacks.
   bool current_, holder_ = false;  // As in `Promise`.

@@ -235,8 +235,7 @@ struct Begin {
   std::vector<CopySource> sources;
   bool accept_older = false;  // If this checkpoint is of no use, an older one will be tried.
   std::uint32_t generation = 0;
-  bool keeps_old_files = false;  // They have the checkpoint before, which may be the last saved.
-  TESSEL_FIELDS(gate, sources, accept_older, generation, keeps_old_files)
+  TESSEL_FIELDS(gate, sources, accept_older, generation)
 };
 /// How to reach a seat's node and workers.
 struct Listing {
@@ -257,8 +256,7 @@ struct Commit {
   enum class Archive : std::uint8_t { no, beside_the_workers, at_once };
   Archive archive = Archive::no;
   CheckpointId kept;  // The archive must not lose this one for it.
-  Record::LastSave last_save = Record::LastSave::this_one;
-  TESSEL_FIELDS(point, archive, kept, last_save)
+  TESSEL_FIELDS(point, archive, kept)
 };
 /// To a spare: make ready to keep the second copy of these tiles. Answered by
 /// `Milestone::guarding`.
@@ -274,7 +272,7 @@ struct Relief {
   Seat contact;  // The stand-in's.
   TESSEL_FIELDS(relieved, ward, stand_in, contact)
 };
-/// Every holder has recorded it, or may go without, and so has a majority. So it is saved.
+/// Every holder has recorded it, and so has a majority, so it is saved.
 struct Release {
   Gate gate;
   std::optional<Relief> relief;  // Then the stand-in gets this order too.

@@ -71,12 +71,6 @@ void Pacer::note_swap() {
   estimate();
 }
 
-double Pacer::longest_period_s() const {
-  const std::vector<double>& lengths_s = estimates_.lengths_s;
-  if (lengths_s.empty()) return HUGE_VAL;
-  return kMaxUnsavedIterations * estimates_.iteration_s + std::ranges::max(lengths_s);
-}
-
 Gate Pacer::first_gate() {
   return gate_for(0, std::min(ramp_, kShortestInterval), kMaxUnsavedIterations);
 }

@@ -62,8 +62,6 @@ class Pacer {
   }
   /// A slow machine is being replaced, so saves will not take as long as they did.
   void note_swap();
-  /// The most iterations that lie between two saves, and a save. Infinite until one is measured.
-  double longest_period_s() const;
   /// Before the first save of a job that starts from nothing.
   Gate first_gate();
   /// Called at each save, with the gate so far and what was measured up to its snapshot.

@@ -49,9 +49,8 @@ bool Replicator::is_chosen(const RecordVersion& version) const {
   return has_quorum([&](const Spare& spare) { return spare.accepted >= version; });
 }
 
-void Replicator::commit(job::Point point, Record::LastSave last_save) {
+void Replicator::commit(job::Point point) {
   record_.advance(CheckpointId::at(record_.epoch, point));
-  record_.last_save = last_save;
   if (!is_chosen(record_.version())) update_spares();
 }
 

@@ -22,8 +22,8 @@ class Replicator {
   const Record& record() const { return record_; }
   /// The adoption is chosen, and the holders are being told to settle it.
   void settle() { record_.settle(); }
-  /// The holders are being told to record this checkpoint, or need not be.
-  void commit(job::Point point, Record::LastSave last_save = Record::LastSave::this_one);
+  /// The holders are being told to record this checkpoint.
+  void commit(job::Point point);
   /// That is chosen too, so the copies of earlier epochs are of no more use.
   void note_saved() { has_saved_ = true; }
 

@@ -45,7 +45,6 @@ struct JobTerms {
   std::int64_t save_period_s = 60, archive_period_s = 600;
   std::vector<CheckpointId> archived;  // Those that seemed whole there, when last heard of.
   int fan_out = 32;                    // Of the tree that carries an epoch's orders and reports.
-  double quick_saves_s = 0.15;         // Saves that come oftener go unrecorded.
   std::int64_t iterations = 0;         // At most, or 0 if that cannot be told beforehand.
   std::string payload;
   std::uint64_t hash = 0;   // Of all that a client must share with its coordinator.
@@ -58,8 +57,8 @@ struct JobTerms {
   /// The archived checkpoint of this iteration, if there is one.
   std::optional<CheckpointId> archived_at(std::int64_t iteration) const;
   TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive,
-                save_period_s, archive_period_s, archived, fan_out, quick_saves_s, iterations,
-                payload, hash, reception, is_tunable, changes, may_shrink)
+                save_period_s, archive_period_s, archived, fan_out, iterations, payload, hash,
+                reception, is_tunable, changes, may_shrink)
 };
 
 /// A network that is faster than a node's own address, and that it has tried.

@@ -47,57 +47,6 @@ class Choosing : public testing::Test {
   std::vector<Candidate> candidates_;
 };
 
-/// The record names iteration 100, and the two holders have gone on saving without one.
-class ChoosingUnrecorded : public Choosing {
- protected:
-  using enum Record::LastSave;
-  static constexpr CheckpointId before{old_epoch, 300}, latest{old_epoch, 350};
-
-  ChoosingUnrecorded() : first(add(1)), second(add(2)) {
-    for (Promise* holder : {&first, &second}) {
-      holder->record->last_save = maybe_later;
-      holder->holdings = {{before, {0, 2}}, {before, {2, 4}}, {latest, {0, 2}}};
-    }
-    first.holdings.push_back({latest, {2, 4}});
-  }
-
-  void expect_origin(const CheckpointId& checkpoint, Record::LastSave last_save) {
-    EXPECT_EQ(choice().record.checkpoint, checkpoint);
-    EXPECT_EQ(choice().record.last_save, last_save);
-  }
-
-  Promise &first, &second;
-};
-
-TEST_F(ChoosingUnrecorded, TheLatestIsTakenIfEachTileHasACopy) {
-  expect_origin(latest, maybe_earlier);
-  first.holdings.pop_back();
-  expect_origin(before, this_one);
-}
-
-TEST_F(ChoosingUnrecorded, OneThatProvesTornIsGivenUp) {
-  first.record = choice().record;
-  first.record->configurations = second.record->configurations;
-  now.epoch.number += 1;
-  expect_origin(latest, maybe_earlier);
-  now.damaged = {latest};
-  expect_origin(before, this_one);
-}
-
-TEST_F(ChoosingUnrecorded, ButNotIfAnybodyHasHeardOfIt) {
-  now.damaged = {latest};
-  now.witnessed = {latest.iteration, old_epoch.number};
-  EXPECT_THAT(shortage(), HasSubstr("iteration 350 is damaged"));
-  now.witnessed = {};
-  second.record->advance(latest);
-  EXPECT_THAT(shortage(), HasSubstr("iteration 350 is damaged"));
-}
-
-TEST_F(ChoosingUnrecorded, NorIsOneTakenThatCameAfterTheEnd) {
-  now.ceiling = before;
-  expect_origin(before, this_one);
-}
-
 TEST_F(Choosing, NewcomersDoNotVote) {
   add(1), add(7), add(8);
   EXPECT_THAT(shortage(), HasSubstr("only 1 of the 3"));
