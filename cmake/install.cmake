@@ -9,6 +9,9 @@ install(TARGETS tessel DESTINATION bin)
 install(DIRECTORY docs editors examples python stdlib DESTINATION share/tessel OPTIONAL
   PATTERN __pycache__ EXCLUDE)
 install(FILES README.md DESTINATION share/tessel OPTIONAL)
+foreach(folder front compiler base/files cluster)  # The manual links to these.
+  install(FILES src/${folder}/CASES.md DESTINATION share/tessel/src/${folder} OPTIONAL)
+endforeach()
 
 find_library(HDF5_RUNTIME ${HDF5_SONAME})
 find_library(MATIO_RUNTIME ${MATIO_SONAME})

@@ -250,6 +250,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Trying the rules](trying-the-rules.md) | What independent trials of the rules that replaced the guesses found |
 | [Limits that have no cure](limits-that-have-no-cure.md) | Six known issues were checked again, and moved to the manual |
 | [The size of the source](the-size-of-the-source.md) | It was not to grow, and grew by over a quarter. The design's counts, and a newcomer's trial |
+| [A shorter manual](a-shorter-manual.md) | Rules stay in the manual, and their exact cases moved beside the source |
 | [Loosened fault tests](loosened-fault-tests.md) | Of eleven, most are put back or replaced, and each of the others has its reason |
 | [Searching 0.2.0, and its fixes](searching-0.2.0.md) | Checks of fixes found more bugs than the searches of the release did |
 | [Searching the restructured code](searching-the-restructured-code.md) | The searches were not dry, and checks of fixes again found more |

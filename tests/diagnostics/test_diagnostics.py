@@ -40,7 +40,7 @@ def test_every_code_has_a_test_and_an_entry_in_the_manual():
     sources = "".join(path.read_text() for part in ("syntax", "check") for path in (ROOT / "src/front" / part).rglob("*.cpp"))
     codes = set(re.findall(r'\b(?:Mistake|fail)\(\s*"([a-z-]+)"', sources))
     tested = set(re.findall(r"error\[([a-z-]+)\]", "".join(split(path)[1] for path in PROGRAMS)))
-    listed = set(re.findall(r"^\| `([a-z-]+)` \|", (ROOT / "docs" / "errors.md").read_text(), re.M))
+    listed = set(re.findall(r"^\| `([a-z-]+)` \|", (ROOT / "src/front/CASES.md").read_text(), re.M))
     assert codes == tested
     assert codes == listed
 
