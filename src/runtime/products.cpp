@@ -59,19 +59,20 @@ Products::Products(Worker& worker) : worker_(worker) {
   current_.items.resize(worker.plan.products.size());
 }
 
+bool Products::is_prepared(const Instance& matrix) const {
+  const auto found = prepared_.find(matrix.serial);
+  return found != prepared_.end() && found->second.version == matrix.version();
+}
+
 Products::Prepared& Products::prepared_for(Instance& matrix) {
-  if (const auto found = prepared_.find(matrix.serial);
-      found != prepared_.end() && found->second.version == matrix.version())
-    return found->second;
+  if (is_prepared(matrix)) return prepared_.at(matrix.serial);
   forget_stale(matrix.serial);
   return note_prepared(matrix, make_operator(matrix));
 }
 
 const sparse::Operator* Products::operator_of(const Instance& matrix) const {
   if (matrix.is_sparse()) return matrix.sparse->operator_form();
-  const auto found = prepared_.find(matrix.serial);
-  const bool is_current = found != prepared_.end() && found->second.version == matrix.version();
-  return is_current ? found->second.matrix.get() : nullptr;
+  return is_prepared(matrix) ? prepared_.at(matrix.serial).matrix.get() : nullptr;
 }
 
 Products::Prepared& Products::note_prepared(const Instance& matrix,

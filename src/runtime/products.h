@@ -44,6 +44,8 @@ class Products {
 
   /// Prepares the operator now, so that it can choose the layouts of its regions.
   void prepare(Instance& matrix) { prepared_for(matrix); }
+  /// Whether that would do nothing.
+  bool is_prepared(const Instance& matrix) const;
 
   /// The operator that has the array's present values, or null. It sends nothing.
   const sparse::Operator* operator_of(const Instance& matrix) const;

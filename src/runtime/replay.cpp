@@ -191,6 +191,10 @@ bool Replay::can_lag_past(const plan::Step& step) const {
              [](const plan::Print&) { return true; }, [](const plan::StartHalo&) { return true; },
              [](const plan::Iteration&) { return true; }, [](const plan::Settle&) { return true; },
              [&](const plan::Sweep& sweep) { return can_lag_past(sweep); },
+             [&](const plan::Prepare& prepare) {
+               return !prepare.may_lay_out_again && may_read(prepare.matrix) &&
+                      worker_.products.is_prepared(worker_.instances.declared(prepare.matrix));
+             },
              [&](const plan::Declare& declare) { return may_change(declare.array); },
              [&](const plan::Release& release) { return may_change(release.array); },
              [&](const plan::Swap& swap) {

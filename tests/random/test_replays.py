@@ -32,6 +32,7 @@ class Pipeline:
         self.has_product = seed % 3 == 0
         self.swept = "Inner" if seed % 6 in (1, 4, 5) and seed > 3 else "Grid"
         self.term = TERMS[seed // 6 % 2]
+        self.prepares_in_loop = seed % 4 > 1
         self.has_hub = seed % 2 == 1  # Its nonzeros lodge on other tiles.
         self.rays = 900 if self.has_hub else 40
 
@@ -83,8 +84,7 @@ class Pipeline:
             *["input A: [Rays, Grid] f64", "var u, v: [Rays] f64 = 1", "var w: dense [Rays] f64 = 0.7"] * self.has_product,
             "[c in Grid] { p = random(1, c); r = random(2, c); fixed = random(3, c) }",
             "var (alpha, beta, seen) = (0.1, 0.2, 0.0)",
-            # If the matrix were first used in the loop, each trip would catch up before preparing it.
-            *["[i in Rays] v = sum[c in Grid](A[i, c] * r[c])"] * self.has_product,
+            *["[i in Rays] v = sum[c in Grid](A[i, c] * r[c])"] * (self.has_product and not self.prepares_in_loop),
             "iterate k in 0..11 {",
             *[line.replace("[Grid", f"[{self.swept}") if line[0] == "[" else line for line in self.stores()],
             *[f"[{self.swept}] x += alpha * p"] * self.pick(0, 1),
@@ -255,3 +255,27 @@ def test_a_dry_trip_keeps_its_weighted_matrix_when_another_product_meets_a_nan(t
     tessel.environment["MALLOC_PERTURB_"] = "85"
     for spoilt in 4, 5, 6:
         check_each_depth(tessel, program, "-n", 2, f"--set=spoilt={spoilt}")
+
+
+def test_matrices_may_be_prepared_inside_the_loop(tessel):
+    """That is work only the first time, which for B may come after a dry trip."""
+    for seed, name in enumerate("AB"):
+        scipy.sparse.save_npz(tessel.directory / f"{name}.npz", scipy.sparse.random(50, 40 * 300, 0.01, "csr", random_state=seed))
+    program = tessel.write("""
+        param first = 0
+        region Grid = [0..40, 0..300]
+        region Rays = [0..sum[0..50](1)]
+        input A: [Rays, Grid] f64
+        input B: [Rays, Grid] f64
+        var p, r: dense [Grid] f64 border 0
+        var fixed: dense [Grid] f64 = 0.1
+        var u: dense [Rays] f64 = 0.7
+        iterate k in 0..10 {
+          p = r + 0.3 * p
+          [c in Grid] r -= 0.1 * (sum[i in Rays](A[i, c] * u[i]) + p@(1, 0))
+          [i in Rays] u = cos(sum[c in Grid](A[i, c] * r[c]))
+          if k >= first { [i in Rays] u += sum[c in Grid](B[i, c] * fixed[c]) }
+        }
+        output p, r""")
+    for first in 4, 5, 6:
+        check_each_depth(tessel, program, "-n", 2, f"--set=first={first}")
