@@ -75,17 +75,18 @@ bool Replay::can_log() const {
 
 /// It is 0 if this trip is to store.
 int Replay::nesting_now() {
-  const int chosen = depth_.for_trip(ReplayDepth::Clock::now());
-  if (dry_trips_ > 0) return trips_[dry_trips_ - 1].nesting - 1;
-  const int depth =
-      fixed_depth().value_or(has_low_thresholds() ? 2 + int(worker_.progress.moment % 2) : chosen);
   // A deferred update moves as many bytes as a dry trip spares, so the two go together.
   const bool update_is_due = std::ranges::any_of(sweep_.stages, [&](const plan::Stage& stage) {
     return stage.when && worker_.frame.get<bool>(*stage.when);
   });
   const bool defers = std::ranges::any_of(
       sweep_.stages, [](const plan::Stage& stage) { return stage.when.has_value(); });
-  return depth == 2 && defers && !update_is_due ? 0 : depth - 1;
+  const bool begins_cycle = dry_trips_ == 0 && (update_is_due || !defers);
+  const int chosen = depth_.for_trip(ReplayDepth::Clock::now(), begins_cycle);
+  if (dry_trips_ > 0) return trips_[dry_trips_ - 1].nesting - 1;
+  const int depth =
+      fixed_depth().value_or(has_low_thresholds() ? 2 + int(worker_.progress.moment % 2) : chosen);
+  return depth == 2 && !begins_cycle ? 0 : depth - 1;
 }
 
 const Slide* Replay::begin(const Binding& binding, std::span<Instance* const> arrays,
