@@ -84,11 +84,14 @@ def with_saves(iteration_s: float, save_s: float) -> float:
     """An iteration, if a disk needs `save_s` for a save: journal/the-disk.md. At the end of a pass only the model is saved."""
     trips, share_at_the_end = 200, 57 / 133
 
-    def held_s(interval: int) -> float:
-        lengths_s = [save_s] * (trips // interval - 1) + [share_at_the_end * save_s]
-        return sum(max(0, length_s - (MOST_LOST - interval) * iteration_s) for length_s in lengths_s)
+    def held_s(*intervals: int) -> float:
+        """If these follow one another throughout a pass."""
+        leads = [MOST_LOST - interval for interval in intervals] * (trips // sum(intervals))
+        lengths_s = [save_s] * (len(leads) - 1) + [share_at_the_end * save_s]
+        return sum(max(0, length_s - lead * iteration_s) for length_s, lead in zip(lengths_s, leads))
 
-    return iteration_s + min(held_s(MOST_LOST // 2), held_s(MOST_LOST)) / trips
+    alternating = (held_s(MOST_LOST - longer, longer) for longer in range(MOST_LOST // 2, MOST_LOST))  # Pacer::cheapest_interval
+    return iteration_s + min(held_s(MOST_LOST), *alternating) / trips
 
 
 class Model:

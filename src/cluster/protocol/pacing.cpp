@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdlib>
 #include <numeric>
 #include <utility>
 #include <vector>
@@ -23,6 +24,11 @@ void remember(auto& recent, const auto& value) {
 }
 
 std::int64_t ceil_div(std::int64_t whole, std::int64_t part) { return (whole + part - 1) / part; }
+
+/// Whether a pass can be cut into pairs of intervals that let every iteration run beside a save.
+bool has_whole_pairs(const Pace& pace) {
+  return pace.pass_length > kMaxUnsavedIterations && pace.pass_length % kMaxUnsavedIterations == 0;
+}
 
 }  // namespace
 
@@ -80,8 +86,15 @@ Gate Pacer::next_gate(const Gate& last, std::int64_t saved, const Pace& pace, do
   estimate();
   ++saves_since_failure_;
   const std::int64_t safe = longest_safe_interval(saved, now_s);
-  const std::int64_t interval = std::min({cheapest_interval(pace), safe, ramp_});
-  return gate_for(saved, std::max(interval, last.limit - saved), safe);
+  const std::int64_t shortest = last.limit - saved;
+  const std::int64_t interval =
+      std::max(std::min({cheapest_interval(pace, shortest), safe, ramp_}), shortest);
+  if (!has_whole_pairs(pace) || (pace.into_pass + interval) % pace.pass_length != 0)
+    return gate_for(saved, interval, safe);
+  // The limit must leave room for the next pass's first save.
+  Pace at_end = pace;
+  at_end.into_pass = 0;
+  return gate_for(saved, interval, std::min(safe, cheapest_interval(at_end, 1)));
 }
 
 bool Pacer::is_cheap_to_save(double unsaved_s) const {
@@ -119,9 +132,9 @@ std::int64_t Pacer::least_step() const {
   return std::int64_t(std::min<double>(kMaxUnsavedIterations, 2 * cost(kMaxUnsavedIterations)));
 }
 
-Gate Pacer::gate_for(std::int64_t saved, std::int64_t interval, std::int64_t safe_interval) {
+Gate Pacer::gate_for(std::int64_t saved, std::int64_t interval, std::int64_t longest_lead) {
   ramp_ = std::clamp(2 * ramp_, least_step(), kMaxUnsavedIterations);
-  const std::int64_t lead = std::min(ramp_, safe_interval);
+  const std::int64_t lead = std::min(ramp_, longest_lead);
   return {saved, saved + interval, saved + std::min(interval + lead, kMaxUnsavedIterations)};
 }
 
@@ -150,7 +163,7 @@ double Pacer::cost(std::int64_t interval, double share) const {
   return (share * staging_s + sum_s / lengths_s.size()) / iteration_s;
 }
 
-std::int64_t Pacer::cheapest_interval(const Pace& pace) const {
+std::int64_t Pacer::cheapest_interval(const Pace& pace, std::int64_t shortest) const {
   if (cost(kMaxUnsavedIterations) == 0) return kShortestInterval;
   // More saves wear the disk, so they must gain a share of the time, and of what saves cost.
   const double least_gain = 0.002 + 0.04 * cost(kMaxUnsavedIterations) / kMaxUnsavedIterations;
@@ -177,8 +190,23 @@ std::int64_t Pacer::cheapest_interval(const Pace& pace) const {
     const std::int64_t saves = ceil_div(way, interval), step = ceil_div(way, saves);
     const double all = (saves - 1) * cost(step) + cost(step, share);
     consider(step, all / way + (saves > ceil_div(way, kMaxUnsavedIterations)) * least_gain);
-    if (interval <= kShortestInterval) return best;
+    if (interval <= kShortestInterval) break;
   }
+  if (!has_whole_pairs(pace) || way < kMaxUnsavedIterations) return best;
+
+  // Two intervals in a row must come to 50, so the small save can leave part of its lead to the
+  // others only if all of a pass's alternate: 16, 34, ..., 16, 34.
+  constexpr double kLeastGainOfAlternating = 0.002;
+  const auto [pairs, odd] = std::div(way, kMaxUnsavedIterations);
+  for (std::int64_t longer = kShortestInterval + 1; longer < kMaxUnsavedIterations; ++longer) {
+    const std::int64_t shorter = kMaxUnsavedIterations - longer;
+    const std::int64_t first = odd > 0 ? longer : shorter;
+    if ((odd > 0 && odd != longer) || first < shortest) continue;
+    const double all = double(pairs) * (cost(shorter) + cost(longer)) + cost(longer, share) -
+                       (odd > 0 ? 0 : cost(longer));
+    consider(first, all / double(way) + least_gain + kLeastGainOfAlternating);
+  }
+  return best;
 }
 
 /// Young's formula: failures lose half an interval each, and that is to equal the cost of saving.

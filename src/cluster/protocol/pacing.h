@@ -28,7 +28,7 @@
 namespace tessel::protocol {
 
 inline constexpr std::int64_t kMaxUnsavedIterations = 50;
-/// With this interval every iteration may run beside a save, so no shorter one hides more.
+/// With this mean interval every iteration may run beside a save, so no shorter one hides more.
 inline constexpr std::int64_t kShortestInterval = (kMaxUnsavedIterations + 1) / 2;
 
 /// What a machine's workers know of the saves, and so how far they may go.
@@ -98,10 +98,11 @@ class Pacer {
   double iteration_alone_s() const;
   /// In iterations, of a save with `share` of the usual bytes.
   double cost(std::int64_t interval, double share = 1) const;
-  std::int64_t cheapest_interval(const Pace& pace) const;
+  /// The last limit allows none below `shortest`.
+  std::int64_t cheapest_interval(const Pace& pace, std::int64_t shortest) const;
   std::int64_t longest_safe_interval(std::int64_t saved, double now_s) const;
   std::int64_t least_step() const;
-  Gate gate_for(std::int64_t saved, std::int64_t interval, std::int64_t safe_interval);
+  Gate gate_for(std::int64_t saved, std::int64_t interval, std::int64_t longest_lead);
 
   Recent iteration_s_, alone_s_, staging_s_;
   std::deque<Pace> saves_;

@@ -145,6 +145,20 @@ TEST(Pacer, SavesAtTheEndsOfPassesIfLessIsLiveThere) {
   EXPECT_GE(without_gain.back() - without_gain.front(), 4 * 50);
 }
 
+TEST(Pacer, KeepsASlowDiskBusyAfterTheSmallSaveAtTheEndOfAPass) {
+  const auto pass = [](double save_s, double share) {
+    PacedJob job{{save_s, 1e-9, 1, 1, 200, share}};
+    while (job.gate.saved < 1000) job.saves(1);
+    const double began_s = job.now_s;
+    const std::vector<std::int64_t> at = job.saves(8);
+    return std::pair(at, job.now_s - began_s);
+  };
+  const auto [at, seconds] = pass(34, 16.0 / 34);
+  EXPECT_THAT(at, ElementsAre(1016, 1050, 1066, 1100, 1116, 1150, 1166, 1200));
+  EXPECT_NEAR(seconds, 7 * 34 + 16, 0.01);
+  EXPECT_THAT(pass(34, 0.8).first, ElementsAre(1025, 1050, 1075, 1100, 1125, 1150, 1175, 1200));
+}
+
 TEST(Pacer, AfterAFailureSavesAtOnceAndDoublesFromThere) {
   PacedJob job{{0.001, 0.01}};
   job.fail();
