@@ -8,6 +8,7 @@
 
 #include "base/processor.h"
 #include "base/zigzag.h"
+#include "cluster/checkpoint/prefix_codes.h"
 
 namespace tessel::checkpoint::packing {
 namespace {
@@ -17,6 +18,7 @@ static_assert(std::endian::native == std::endian::little);
 using Word = std::uint64_t;
 using Exponent = std::uint16_t;       // Or one of these, at the head of a block:
 constexpr Exponent kWindow = 0x8000;  // Plus the exponent at its top.
+constexpr Exponent kSteps = 0xfff7, kGraded = 0xfff8;
 constexpr Exponent kPatched = 0xfff9, kSmoothWords = 0xfffa, kSmoothHalves = 0xfffb;
 constexpr Exponent kSingles = 0xfffc, kNarrow = 0xfffd, kZeros = 0xfffe, kPlain = 0xffff;
 
@@ -68,18 +70,24 @@ template <class Number>
   }
 }
 
-/// Null if the block would be no smaller this way than as doubles.
+/// Returns the bytes that the block takes as narrow numbers.
 template <class Number>
-[[gnu::always_inline]] inline std::byte* pack_narrow(const std::byte* block, std::byte* into) {
-  Widths<Number> widths;
-  std::size_t bytes = sizeof widths + sizeof(Number);
+[[gnu::always_inline]] inline std::size_t find_widths(const std::byte* block,
+                                                      Widths<Number>& widths) {
+  std::size_t bytes = sizeof widths;
   for (int group = 0; group < std::ssize(widths); ++group) {
     Word any = 0;
     for (int i = 0; i < kGroup; ++i) any |= load<Number>(block, group * kGroup + i);
     bytes += widths[group] = any >> kWidestNarrow ? 64 : std::bit_width(any);
   }
-  if (bytes >= kDoublesBytes) return nullptr;
+  return bytes;
+}
 
+/// Null if the block would be no smaller this way than as doubles.
+template <class Number>
+[[gnu::always_inline]] inline std::byte* pack_narrow(const std::byte* block, std::byte* into) {
+  Widths<Number> widths;
+  if (find_widths<Number>(block, widths) + sizeof(Number) >= kDoublesBytes) return nullptr;
   into = store(into, widths);
   for (const int width : widths) {
     pack_group<Number>(block, width, into);
@@ -287,14 +295,44 @@ struct Survey {
   return into;
 }
 
+constexpr int kMostWide = 52, kNearlyFull = 44;
+
+/// Graded codes would add some bits to each wide word that is no difference between doubles.
+[[gnu::always_inline]] inline bool has_few_doubles(const std::byte* block) {
+  constexpr Word kFew = 4;
+  constexpr Word kLimit = Word{1} << 56;
+  Word count = 0;
+  for (int i = 0; i < kWords; ++i) count += -((load<Word>(block, i) + kLimit) / (2 * kLimit)) >> 63;
+  return count <= kFew;
+}
+
+/// Null unless it is likely to beat the other ways. `wide` has a bit for each wide word.
+[[gnu::always_inline]] inline std::byte* pack_if_graded(const std::byte* block, Word wide,
+                                                        std::byte* into) {
+  if (Widths<Word> widths; wide == 0) {
+    const std::size_t bytes = find_widths<Word>(block, widths);
+    return bytes > sizeof widths ? pack_graded(block, store(into, kGraded), bytes) : nullptr;
+  }
+  const bool suits = std::popcount(wide) <= kMostWide &&
+                     load<Word>(block, std::countr_zero(wide)) >> kNearlyFull != 0 &&
+                     has_few_doubles(block);
+  return suits ? pack_graded(block, store(into, kGraded), kWindowBytes) : nullptr;
+}
+
 TESSEL_WIDEST_VECTORS std::byte* pack_block(const std::byte* __restrict block,
-                                            std::byte* __restrict into) {
-  constexpr int kFewWide = 24, kMostWide = 52, kNearlyFull = 44;
+                                            std::byte* __restrict into, Effort effort) {
+  constexpr int kFewWide = 24, kUsualOutside = 3;
+  const bool is_thorough = effort == Effort::thorough;
   const auto [wide, top] = survey(block);
   if (std::popcount(wide) > kMostWide && top > kTooFar) {
     if (std::byte* const end = pack_if_smooth(block, into)) return end;
+    if (is_thorough)
+      if (std::byte* const end = pack_steps(block, store(into, kSteps), kWindowBytes + kUsualOutside))
+        return end;
     if (std::byte* const end = pack_window(block, top, into)) return end;
   }
+  if (is_thorough)
+    if (std::byte* const end = pack_if_graded(block, wide, into)) return end;
   // No other way does much better on a few words of nearly full width among narrow ones.
   if (wide != 0 && std::popcount(wide) <= kFewWide &&
       load<Word>(block, std::countr_zero(wide)) >> kNearlyFull != 0)
@@ -411,6 +449,8 @@ bool unpack_block(std::span<const std::byte>& packed, std::byte* into) {
   if (highest == kZeros) return std::fill_n(into, kBlockBytes, std::byte{});
   if ((highest & ~kExponentMask) == kWindow)
     return unpack_window(packed, highest & kExponentMask, into);
+  if (highest == kSteps) return unpack_steps(packed, into);
+  if (highest == kGraded) return unpack_graded(packed, into);
   if (highest == kSingles) return unpack_singles(packed, into);
   if (highest == kPatched) return unpack_patched(packed, into);
   if (highest == kNarrow) return unpack_narrow<Word>(packed, into);
@@ -436,14 +476,14 @@ bool unpack_block(std::span<const std::byte>& packed, std::byte* into) {
 
 }  // namespace
 
-std::byte* pack(std::span<const std::byte> blocks, std::byte* into) {
+std::byte* pack(std::span<const std::byte> blocks, std::byte* into, Effort effort) {
   constexpr std::size_t kAhead = 4 * kBlockBytes, kCacheLine = 64;
   for (std::size_t at = 0; at < blocks.size(); at += kBlockBytes) {
     const auto next = reinterpret_cast<std::uintptr_t>(&blocks[at]) + kAhead;
     for (std::size_t line = 0; line < kBlockBytes; line += kCacheLine) {
       __builtin_prefetch(reinterpret_cast<const void*>(next + line));
     }
-    into = pack_block(&blocks[at], into);
+    into = pack_block(&blocks[at], into, effort);
   }
   return into;
 }

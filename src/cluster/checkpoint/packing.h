@@ -15,6 +15,8 @@
 //             narrow numbers: a field that varies slowly, or rising indices
 //   patched   which words are wide; the others, side by side, as narrow numbers; and the wide ones
 //             as they are: differences from a prediction that sometimes fails, or a sparse field
+//   steps     for doubles that resemble their neighbours, and
+//   graded    for differences from a prediction: see prefix_codes.h
 //   plain     as it is
 //
 // Doubles and floats that are not smooth come to 89%. No type need be known. Bytes after the last
@@ -31,8 +33,12 @@ inline constexpr std::size_t kBlockBytes = 512;
 /// The room that `bytes` may need, with a little slack that packing may scribble on.
 constexpr std::size_t bound(std::size_t bytes) { return bytes + bytes / kBlockBytes * 2 + 256; }
 
+/// To be `thorough` is to try steps and graded codes too. That spares 3% of a solver's state, and
+/// takes twice as long, so it pays only if the workers would wait for the disk anyway.
+enum class Effort { quick, thorough };
+
 /// Packs whole blocks, and returns the end of what it has stored.
-std::byte* pack(std::span<const std::byte> blocks, std::byte* into);
+std::byte* pack(std::span<const std::byte> blocks, std::byte* into, Effort effort);
 
 /// Fills `blocks`, which are whole, and takes their bytes off the front of `packed`. False if those
 /// are too few, or were not made by `pack`.

@@ -25,9 +25,10 @@ void copy_past_caches(std::byte* to, const std::byte* from, std::size_t bytes) {
 
 }  // namespace
 
-PieceEncoder::PieceEncoder(std::uint64_t bytes, BeginPart begin_part, EndPart end_part)
+PieceEncoder::PieceEncoder(std::uint64_t bytes, packing::Effort effort, BeginPart begin_part, EndPart end_part)
     : most_bytes_left_(packing::bound(bytes)),
       is_large_(bytes > kMostCachedBytes),
+      effort_(effort),
       begin_part_(std::move(begin_part)),
       end_part_(std::move(end_part)) {
   this->begin_part();
@@ -49,7 +50,7 @@ void PieceEncoder::add(std::span<const std::byte> bytes) {
 }
 
 void PieceEncoder::pack(std::span<const std::byte> blocks) {
-  in_packed_ = packing::pack(blocks, packed_.data() + in_packed_) - packed_.data();
+  in_packed_ = packing::pack(blocks, packed_.data() + in_packed_, effort_) - packed_.data();
   if (in_packed_ >= kDrainBytes) drain(kDrainBytes);
 }
 

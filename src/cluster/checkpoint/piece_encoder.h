@@ -21,7 +21,7 @@ class PieceEncoder {
   using EndPart = std::function<void(std::uint64_t bytes, std::uint64_t hash)>;
 
   /// For a piece of `bytes`. It has at least one part.
-  PieceEncoder(std::uint64_t bytes, BeginPart begin_part, EndPart end_part);
+  PieceEncoder(std::uint64_t bytes, packing::Effort effort, BeginPart begin_part, EndPart end_part);
 
   void add(std::span<const std::byte> bytes);
   void finish();
@@ -40,6 +40,7 @@ class PieceEncoder {
   std::size_t in_packed_ = 0, in_block_ = 0;
   std::uint64_t most_bytes_left_;
   bool is_large_;
+  packing::Effort effort_;
   BeginPart begin_part_;
   EndPart end_part_;
   std::byte* part_ = nullptr;

@@ -198,7 +198,7 @@ void Stager::stage_optional(const std::vector<Offer>& chosen, bool through_ring,
 std::vector<Part> Stager::encode(int tile, const job::Snapshot::Piece& piece, Node& node) {
   std::vector<Part> parts;
   PieceEncoder encoder(
-      piece.bytes,
+      piece.bytes, effort_,
       [&](std::uint64_t most_bytes) {
         if (!parcel_.has_room_for(most_bytes)) post(node);
         if (shelf_.slot >= 0) node.await_slot(shelf_.slot);

@@ -5,6 +5,7 @@
 
 #include "base/job/host.h"
 #include "cluster/checkpoint/copy.h"
+#include "cluster/checkpoint/packing.h"
 #include "cluster/checkpoint/shared_mapping.h"
 
 namespace tessel::checkpoint {
@@ -47,6 +48,8 @@ class Stager {
   /// bytes of those that the last snapshot had too.
   /// If the snapshot has been made a shortcut, those of the last ordinary checkpoint stay too.
   void stage(Point point, const job::Snapshot& snapshot, Node& node, std::uint64_t allowance = 0);
+  /// For the pieces that it packs from now on.
+  void set_effort(packing::Effort effort) { effort_ = effort; }
   /// Whether the last checkpoint has that piece, with those bytes.
   bool has_stored(int tile, const job::Snapshot::Piece& piece) const;
   /// The memory that it may yet need for the optional pieces that it has left out.
@@ -89,6 +92,7 @@ class Stager {
   Epoch epoch_;
   int file_;
   std::uint64_t offset_, most_bytes_;
+  packing::Effort effort_ = packing::Effort::quick;
   SharedMapping memory_;
   Parcel parcel_;  // That is being filled, or that keeps what was loaded.
   Shelf shelf_;

@@ -12,15 +12,17 @@
 namespace tessel::checkpoint {
 namespace {
 
+using packing::Effort;
+
 /// Streams `bytes` in runs of `run`, expects to get them back, and returns the share that is left.
-double round_trip(std::span<const std::byte> bytes, std::size_t run) {
+double round_trip(std::span<const std::byte> bytes, std::size_t run, Effort effort) {
   struct alignas(64) Line {
     std::byte bytes[64];
   };
   std::vector<Line> memory(round_up(packing::bound(bytes.size()), 64) / 64);
   std::size_t stored = 0;
   PieceEncoder encoder(
-      bytes.size(), [&](std::uint64_t) { return memory[stored / 64].bytes; },
+      bytes.size(), effort, [&](std::uint64_t) { return memory[stored / 64].bytes; },
       [&](std::uint64_t part_bytes, std::uint64_t) { stored += part_bytes; });
   for (std::size_t at = 0; at < bytes.size(); at += run) {
     encoder.add(bytes.subspan(at, std::min(run, bytes.size() - at)));
@@ -37,6 +39,62 @@ double round_trip(std::span<const std::byte> bytes, std::size_t run) {
   std::ranges::copy(rest.last(tail), back.end() - tail);
   EXPECT_TRUE(std::ranges::equal(back, bytes));
   return double(packed.size()) / bytes.size();
+}
+
+/// The larger share that either effort leaves.
+double round_trip(std::span<const std::byte> bytes, std::size_t run) {
+  return std::max(round_trip(bytes, run, Effort::quick), round_trip(bytes, run, Effort::thorough));
+}
+
+template <class Value>
+double bits_spared_by_effort(const std::vector<Value>& values) {
+  const auto bytes = std::as_bytes(std::span(values));
+  return 64 * (round_trip(bytes, 2048, Effort::quick) - round_trip(bytes, 2048, Effort::thorough));
+}
+
+/// Each is `likeness` times the one before, plus noise.
+std::vector<double> wandering(std::mt19937_64& random, double likeness) {
+  std::vector<double> values(6400);
+  for (double last = 0; double& value : values)
+    value = last = likeness * last + double(random() >> 11) * 0x1p-52 - 1;
+  return values;
+}
+
+/// As from a prediction that misses by about `miss`, and fails for one double in seven.
+std::vector<std::uint64_t> differences(std::mt19937_64& random, std::uint64_t miss) {
+  std::vector<std::uint64_t> words(6400);
+  for (std::uint64_t& word : words) {
+    word = random() % miss;
+    word <<= std::countr_zero(random()) / 2;
+    if (random() % 7 == 0) word = std::uint64_t(std::int64_t(random()) >> 9);
+  }
+  return words;
+}
+
+TEST(Packing, EffortSparesBitsOfASolversVectors) {
+  std::mt19937_64 random(1);
+  EXPECT_GT(bits_spared_by_effort(wandering(random, 0.9)), 0.9);
+  EXPECT_GT(bits_spared_by_effort(differences(random, 32)), 2);
+}
+
+TEST(Packing, PrefixCodesSurviveAnyWordAmongTheirs) {
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 400; ++trial) {
+    std::vector<std::uint64_t> words = differences(random, 1 << trial / 2 % 24);
+    if (trial % 2 == 0) {
+      const double scale = std::ldexp(1, int(random() % 2100) - 1075);
+      std::ranges::transform(wandering(random, trial / 400.0), words.begin(), [&](double value) {
+        return std::bit_cast<std::uint64_t>(scale * value);
+      });
+    }
+    for (int odd = 0; odd < trial; ++odd) {
+      std::uint64_t& word = words[random() % words.size()];
+      word = odd % 2 == 0 ? random() : 1;
+      word <<= random() % 64;
+      word = odd % 3 == 0 ? -word : word - odd % 3 + 1;
+    }
+    round_trip(std::as_bytes(std::span(words)), 2048, Effort::thorough);
+  }
 }
 
 TEST(Packing, EveryBitSurvives) {

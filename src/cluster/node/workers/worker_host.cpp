@@ -280,6 +280,10 @@ void WorkerHost::post(checkpoint::Parcel parcel, const checkpoint::Shelf& shelf)
     staging_->has_extras = optional_bytes_ > 0;
     if (parcel.tiles > 0) pace = meter_.end_staging(*staging_, seconds());
   }
+  // The disks write while the worker packs. If they lag behind it, slower packing costs nothing.
+  using checkpoint::packing::Effort;
+  if (pace.save_s > 0 && pace.staging_s > 0)
+    stager_.set_effort(2 * pace.held_s > pace.staging_s ? Effort::thorough : Effort::quick);
   if (parcel.tiles > 0)
     vitals_.peak_memory_bytes = runtime::peak_memory_bytes() + stager_.memory_to_come();
   board_.post_parcel(index_, {std::move(parcel), shelf, pace});
