@@ -7,16 +7,18 @@ import re
 import shutil
 import signal
 import statistics
+import subprocess
 import time
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, Sequence
 
 from many_machines import PROGRAM
-from support import Tessel, events_in, wait_until, yardstick
+from support import ROOT, Tessel, wait_until, yardstick
 
 WIDTH = 128  # Of the grid whose files are counted.
+DISK_BYTES_A_S = 100e6  # While its saves are counted. Slower disks would give the job time to store its matrix too.
 NODES = 200  # Machines, while the coordinator is timed. Its fixed costs are spread over them, which overstates a larger job's.
 TRACED = "connect,open,openat,access,renameat,statx,read,pread64,preadv,write,pwrite64,pwritev,fsync,fdatasync"
 
@@ -47,20 +49,21 @@ def size_of(folder: Path) -> int:
     return sum(path.stat().st_size for path in folder.iterdir() if path.is_file())
 
 
-def file_calls(tessel: Tessel, inputs: Path, machines: int, workers: int, iterations: int) -> Counter[str]:
-    """Of one run of the main job. The file server begins three folders above `inputs`."""
+def file_calls(tessel: Tessel, inputs: Path, machines: int, workers: int, iterations: int, setting: Sequence[str] = ()) -> Counter[str]:
+    """Of one run of the main job. The file server begins three folders above `inputs`. `setting` is added to its environment."""
     folder = tessel.directory / f"{workers}-on-{machines}"
     shared = inputs.parents[2]
-    logs, outputs, events = folder / "calls", inputs.with_name(f"outputs-{folder.name}"), folder / "events"
+    logs, outputs = folder / "calls", inputs.with_name(f"outputs-{folder.name}")
     logs.mkdir(parents=True)
     tessel(*yardstick.command(inputs, outputs, 1, iterations), "-n", workers, "--simulate-machines", machines, "--job", folder / "job",
-           "--events", events, prefix=["strace", "-ff", "--seccomp-bpf", "-y", "-s", "0", "-o", logs / "of", "-e", f"trace={TRACED}"])
-    counts = Counter(saves=len(events_in(events, "saved")), output_bytes=size_of(outputs))
+           prefix=["env", *setting, "strace", "-ff", "--seccomp-bpf", "-y", "-s", "0", "-o", logs / "of", "-e", f"trace={TRACED}"])
+    counts = Counter(output_bytes=size_of(outputs))
     counts["requests_of_a_starting_node"] = round(requests_of_a_starting_node(logs, folder / "job"))
     for name, arguments, result in traced_calls(logs):
         place = "outputs" if str(outputs) in arguments else "inputs" if str(shared) in arguments else ""
         if "/job/scratch/" in arguments:
             counts["scratch_bytes"] += max(result, 0) * ("write" in name)
+            counts["synced_copies"] += "sync" in name and ".copy" in arguments
             counts["scratch_syncs"] += "sync" in name
         elif place and "read" in name:
             counts[f"read_of_{place}"] += max(result, 0)
@@ -71,28 +74,40 @@ def file_calls(tessel: Tessel, inputs: Path, machines: int, workers: int, iterat
     return counts
 
 
+def generate_inputs(tessel: Tessel, survey: str) -> Path:
+    return yardstick.generate("grid", tessel.directory / "file-server" / "user" / survey / "inputs", [WIDTH])
+
+
 def count_files(tessel: Tessel) -> dict[str, float]:
-    inputs = yardstick.generate("grid", tessel.directory / "file-server" / "user" / "survey" / "inputs", [WIDTH])
+    inputs = generate_inputs(tessel, "survey")
     file_calls(tessel, inputs, 2, 3, 2)  # A program's first command reads the inputs more than later ones.
     base, more_workers, more_machines = (file_calls(tessel, inputs, *shape, 2) for shape in ((2, 2), (2, 10), (10, 10)))
-    # A job's first save has no predictions, and would count a hundred times too much.
-    saving = file_calls(tessel, inputs, 2, 4, 199)
-    shutil.rmtree(tessel.directory / "4-on-2")
-    saving.subtract(file_calls(tessel, inputs, 2, 4, 49))
     counts = {
         # Only the nodes of a job of over 32 have ushers, and put off their own addresses.
         "requests_of_a_starting_node": file_calls(tessel, inputs, 40, 40, 2)["requests_of_a_starting_node"],
         "probes_a_writer": (more_workers["probes"] - base["probes"]) / 8,
         "input_readings": base["read_of_inputs"] / size_of(inputs),
         "output_readings": base["read_of_outputs"] / base["output_bytes"],
-        "saved_bytes_a_cell": saving["scratch_bytes"] / saving["saves"] / WIDTH**3,
-        "syncs_a_save": saving["scratch_syncs"] / saving["saves"] / 2,
     }
     for place in "inputs", "outputs":
         name = f"requests_for_{place}"
         counts[f"{name}_a_worker"] = (more_workers[name] - base[name]) / 8
         counts[f"{name}_a_machine"] = (more_machines[name] - more_workers[name]) / 8  # Beyond those of its workers.
     return counts
+
+
+def count_saves(tessel: Tessel) -> dict[str, float]:
+    """On disks that hold the workers, as the typical job's do. A job's first two saves are larger, and are left out."""
+    inputs = generate_inputs(tessel, "saves")
+    throttle, speed = tessel.directory / "throttle.so", tessel.directory / "speed"
+    subprocess.run(["cc", "-shared", "-fPIC", ROOT / "tests/faults/throttle.c", "-o", throttle], check=True)
+    speed.write_text(str(DISK_BYTES_A_S))
+    setting = [f"LD_PRELOAD={throttle}", f"DISK_SPEED={speed}"]
+    saving = file_calls(tessel, inputs, 2, 4, 249, setting)
+    shutil.rmtree(tessel.directory / "4-on-2")
+    saving.subtract(file_calls(tessel, inputs, 2, 4, 99, setting))
+    saves = saving["synced_copies"] // 4  # A job may end before its last is announced.
+    return {"saved_bytes_a_cell": saving["scratch_bytes"] / saves / WIDTH**3, "syncs_a_save": saving["scratch_syncs"] / saves / 2}
 
 
 def main_thread_seconds(tessel: Tessel) -> Counter[int]:

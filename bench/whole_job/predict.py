@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 
 sys.path.extend(str(Path(__file__).resolve().parents[2] / folder) for folder in ("bench", "bench/real_size", "tests"))
 import noise
-from counts import count_control, count_files
+from counts import count_control, count_files, count_saves
 from iteration import INSTALMENTS, Machine, Noise, Replay, lay_out
 from rays import NONZEROS_A_CELL, Survey
 from recovery_counts import MACHINES, count_recovery, time_recall
@@ -170,7 +170,7 @@ def counts_of_build(kept: Path | None) -> dict[str, Any]:
     if kept and kept.exists():
         return json.loads(kept.read_text())
     with tempfile.TemporaryDirectory() as directory, Tessel(directory) as tessel:
-        counts = count_files(tessel) | count_control(tessel) | count_recovery(tessel) | time_recall(tessel) | noise.count_noise(tessel)
+        counts = count_files(tessel) | count_saves(tessel) | count_control(tessel) | count_recovery(tessel) | time_recall(tessel) | noise.count_noise(tessel)
     if kept:
         kept.write_text(json.dumps(counts, indent=1))
     return counts

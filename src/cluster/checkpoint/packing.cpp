@@ -327,7 +327,8 @@ TESSEL_WIDEST_VECTORS std::byte* pack_block(const std::byte* __restrict block,
   if (std::popcount(wide) > kMostWide && top > kTooFar) {
     if (std::byte* const end = pack_if_smooth(block, into)) return end;
     if (is_thorough)
-      if (std::byte* const end = pack_steps(block, store(into, kSteps), kWindowBytes + kUsualOutside))
+      if (std::byte* const end =
+              pack_steps(block, store(into, kSteps), kWindowBytes + kUsualOutside))
         return end;
     if (std::byte* const end = pack_window(block, top, into)) return end;
   }

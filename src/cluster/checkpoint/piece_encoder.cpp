@@ -25,7 +25,8 @@ void copy_past_caches(std::byte* to, const std::byte* from, std::size_t bytes) {
 
 }  // namespace
 
-PieceEncoder::PieceEncoder(std::uint64_t bytes, packing::Effort effort, BeginPart begin_part, EndPart end_part)
+PieceEncoder::PieceEncoder(std::uint64_t bytes, packing::Effort effort, BeginPart begin_part,
+                           EndPart end_part)
     : most_bytes_left_(packing::bound(bytes)),
       is_large_(bytes > kMostCachedBytes),
       effort_(effort),

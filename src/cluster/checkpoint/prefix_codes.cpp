@@ -89,7 +89,8 @@ constexpr int kLanes = 4, kVectors = kWords / kLanes, kRows = 13;
 constexpr std::size_t kMantissaBytes = kRows * sizeof(Lanes);
 
 /// A symbol is 16 for a change of sign, plus a step of -10 to 4 as 0 to 14, or else `kFar`, whose
-/// code the exponent follows. Before the codes comes a head that counts as the two before the first.
+/// code the exponent follows. Before the codes comes a head that counts as the two before the
+/// first.
 constexpr int kSteps = 16, kSymbols = 2 * kSteps, kLowestStep = -10, kFar = kSteps - 1;
 
 /// The codes' lengths, from the vectors of conjugate gradients. The second half is for a word that
@@ -232,10 +233,13 @@ TESSEL_WIDEST_VECTORS std::byte* pack_steps(const std::byte* __restrict block,
   std::uint16_t is_far[kWords];
   std::uint16_t changes = 0;
   for (int i = 0; i < kWords; ++i) {
-    const auto exponent = [&](int back) { return std::int16_t(heads[2 + i - back] & kExponentMask); };
+    const auto exponent = [&](int back) {
+      return std::int16_t(heads[2 + i - back] & kExponentMask);
+    };
     const auto step = std::min<std::uint16_t>(
         exponent(0) - std::max(exponent(1), exponent(2)) - kLowestStep, kFar);
-    const auto change = std::uint16_t(std::uint16_t(heads[2 + i] ^ heads[1 + i]) >> (kHeadBits - 1));
+    const auto change =
+        std::uint16_t(std::uint16_t(heads[2 + i] ^ heads[1 + i]) >> (kHeadBits - 1));
     entries[i] = (exponent(1) < exponent(2) ? kSymbols : 0) + kSteps * change + step;
     is_far[i] = step == kFar ? 1 : 0;
     changes += change;

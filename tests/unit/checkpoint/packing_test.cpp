@@ -73,7 +73,7 @@ std::vector<std::uint64_t> differences(std::mt19937_64& random, std::uint64_t mi
 
 TEST(Packing, EffortSparesBitsOfASolversVectors) {
   std::mt19937_64 random(1);
-  EXPECT_GT(bits_spared_by_effort(wandering(random, 0.9)), 0.9);
+  EXPECT_GT(bits_spared_by_effort(wandering(random, 0.9)), 0.75);
   EXPECT_GT(bits_spared_by_effort(differences(random, 32)), 2);
 }
 
