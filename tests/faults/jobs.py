@@ -41,18 +41,21 @@ class Job:
 
     # Starting.
 
-    def start(self, machines=2, spares=1, processes=4, *, options=(), node_options=(), simulated=True,
-              namespaces=None, until="saved"):
+    def start(self, machines=2, spares=1, processes=4, *, until="saved", **how):
+        self.invite(machines, spares, processes, **how)
+        for number in range(machines + spares):
+            self.start_node(f"m{number}")
+        self.wait_for(until)
+        return self
+
+    def invite(self, machines, spares, processes, *, options=(), node_options=(), simulated=True, namespaces=None):
+        """Runs the command, but starts no node."""
         self.namespaces, self.processes = namespaces, processes
         shared = ["--simulated"] if simulated else []
         self.options = ["--machines", machines, "--spares", spares, *shared, *options]
         # The temporary directory may be only memory.
         self.node_options = ["--allow-memory-scratch", *shared, *node_options]
         self.submit()
-        for number in range(machines + spares):
-            self.start_node(f"m{number}")
-        self.wait_for(until)
-        return self
 
     def restart(self, *options):
         """Runs the command again, and all the nodes."""

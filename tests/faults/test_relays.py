@@ -63,3 +63,18 @@ def test_a_large_job_starts_by_ushers_and_also_when_they_are_dead(integer_job):
     job.wait_for("resumed")
     wait_until(lambda: len(job.machines()) == 36, "all the machines")
     job.finish()
+
+
+def test_a_large_job_starts_without_an_usher_that_is_frozen(integer_job):
+    """Its guests find the coordinator by themselves. The simulator's tests say how soon."""
+    job = integer_job
+    job.invite(machines=4, spares=32, processes=4)
+    job.start_node("m0")
+    wait_until(lambda: any(place.read_text() for place in (job.directory / "job/addresses").glob("usher.*")), "an usher")
+    job.freeze("m0")
+    for number in range(1, 36):
+        job.start_node(f"m{number}")
+    job.wait_for("saved")
+    wait_until(lambda: len(job.machines()) == 35, "all the other machines")
+    job.kill("m0")
+    job.finish()

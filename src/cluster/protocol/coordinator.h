@@ -238,6 +238,7 @@ class Coordinator {
   void ask_for_promise(Preparing& phase, const Peer& peer);
   void hear(Preparing& phase, const Peer& peer, Message message);
   void tick(Preparing& phase);
+  Ticks patience_with_arrivals() const;
   bool has_waited_enough(const Preparing& phase) const;
   bool expects_absentees() const;
   bool may_lack_a_save() const;

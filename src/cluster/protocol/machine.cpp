@@ -256,7 +256,7 @@ void Machine::tick() {
   if (ended_) return;
   const Relays::Batch batch(relays_);
   patience_.tick();
-  relays_.tick(patience_.is_crowded() ? ticks::silence : ticks::relay);
+  relays_.tick(patience_);
   if (!followed_.coordinator.empty()) ushering_.name_guests_to(followed_.coordinator);
   member_.tick();
   if (lookout_.tick(member_.iteration())) anticipate_probes();

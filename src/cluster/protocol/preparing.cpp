@@ -56,13 +56,22 @@ void Coordinator::tick(Preparing& phase) {
   if (preparing() && pause_ && now_ - phase.since >= ticks::retry) retry(phase);
 }
 
+/// A small job needs each spare's vote. Among many a few make no difference, and the more machines
+/// there are, the likelier it is that one never comes. It can still join later, as a newcomer.
+Coordinator::Ticks Coordinator::patience_with_arrivals() const {
+  if (occasion_ == Occasion::restart) return ticks::returns;
+  if (occasion_ != Occasion::first_start) return ticks::latecomers;
+  constexpr int kNodesForEachAbsentee = 16;
+  const int present = int(followers_.size());
+  const bool few_are_missing = present >= job_.machines &&
+                               (arrivals_.expected - present) * kNodesForEachAbsentee <= present;
+  return few_are_missing ? ticks::last_spares : ticks::first_arrivals(arrivals_.last);
+}
+
 /// Whoever is not in an epoch has no vote after it, so it is worth waiting a little for all.
 bool Coordinator::has_waited_enough(const Preparing& phase) const {
   const Ticks quiet = now_ - arrivals_.last;
-  const Ticks patience = occasion_ == Occasion::first_start ? ticks::first_arrivals(arrivals_.last)
-                         : occasion_ == Occasion::restart   ? ticks::returns
-                                                            : ticks::latecomers;
-  if (std::ssize(followers_) < arrivals_.expected && quiet < patience) return false;
+  if (std::ssize(followers_) < arrivals_.expected && quiet < patience_with_arrivals()) return false;
   // A node that has yet to hear of a resignation is alive. Without it the slow machine might work
   // on.
   const auto has_resigned = [](const auto& one) { return one.second.profile.resigned.has_value(); };

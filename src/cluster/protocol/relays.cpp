@@ -243,7 +243,7 @@ void Relays::lost(const Peer& peer) {
     if (peers.erase(peer) > 0 && peers.empty()) due_.insert(question.first);
 }
 
-void Relays::tick(int patience) {
+void Relays::tick(const Patience& patience) {
   const Batch batch(*this);
   // If it is this node that is late, thousands of calls at once would make it later still.
   int calls_left = 100;
@@ -251,8 +251,9 @@ void Relays::tick(int patience) {
     if (line.detour > 0) --line.detour;
     if (line.is_cut) continue;
     if (line.owes_acknowledgement) dispatch(peer, line, {.number = line.sent});
-    // A follower's messages are acknowledged only by the next heartbeat.
-    const int limit = line.is_chosen ? patience : ticks::silence;
+    // A follower's messages are acknowledged only by the next heartbeat. If that is merely late,
+    // a call from each follower would make it later still.
+    const int limit = line.is_chosen ? patience.relay() : patience.silence();
     if (!line.unacknowledged.empty() && ++line.waited >= limit && calls_left-- > 0)
       avoid_relay(peer, line);
   }

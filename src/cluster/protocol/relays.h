@@ -17,7 +17,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/protocol/timing.h"
+#include "cluster/protocol/patience.h"
 #include "cluster/protocol/world.h"
 
 namespace tessel::protocol {
@@ -59,8 +59,8 @@ class Relays final : public Messenger {
   // From the wire.
   void receive(const Peer& from, Message message);
   void lost(const Peer& peer);
-  /// A relay of its own choice is avoided once a message has waited `patience` ticks.
-  void tick(int patience = ticks::relay);
+  /// A relay is avoided once a message has waited too long for its acknowledgement.
+  void tick(const Patience& patience = {});
 
  private:
   /// The traffic with one peer, once any of it has gone in envelopes.

@@ -17,15 +17,17 @@ inline constexpr int heartbeat = 3;  // Between heartbeats.
 inline constexpr int overdue = 5;    // A peer not heard for this long is probed. See lookout.h.
 inline constexpr int recent = 15;    // A peer heard within this is taken to be alive.
 inline constexpr int silence = 50;   // A peer not heard for this long is given up.
-inline constexpr int crowded_silence =
-    200;                          // The same, at least, as a large job starts. See patience.h.
+// The same, at least, for the coordinator of a large job as that starts. See patience.h.
+inline constexpr int crowded_silence = 200;
 inline constexpr int sleep = 35;  // A node that gets no tick for so long may have been given up.
 inline constexpr int settled = 1200;   // A coordinator that lasts so long is not just one of many.
 inline constexpr int call = 5;         // Between attempts to find other nodes.
 inline constexpr int relay = 3;        // For an acknowledgement by way of a relay. See relays.h.
+inline constexpr int usher = 20;       // The same as a large job starts, and for an usher's answer.
 inline constexpr int detour = 300;     // A relay that was late is avoided for so long.
 inline constexpr int turn = 10;        // For a successor to call, before the next in line stands.
 inline constexpr int latecomers = 10;  // For machines that would be welcome but are not needed.
+inline constexpr int last_spares = 20;  // The same, for the last few of a new job.
 inline constexpr int returns = 30;     // The same, when all the machines have just been restarted.
 inline constexpr int absentees =
     70;                              // The same, if one domain would have both copies without them.

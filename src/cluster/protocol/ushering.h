@@ -27,8 +27,8 @@ class Ushering {
     if (!std::exchange(has_asked_, true) && !(usher_ = messenger_.usher()).empty())
       messenger_.send(usher_, Guests{});
     if (usher_.empty()) return false;
-    if (++waited_ % ticks::second == 0) messenger_.send(usher_, Ping{});
-    if (++silence_ >= ticks::silence || waited_ >= kLongestWait) usher_.clear();
+    if (++waited_ % ticks::call == 0) messenger_.send(usher_, Ping{});
+    if (++silence_ >= ticks::usher || waited_ >= kLongestWait) usher_.clear();
     return true;
   }
   void hear_from(const Peer& peer) {

@@ -200,6 +200,71 @@ TEST(Scale, ButOneThatNeverWakesIsReplaced) {
   EXPECT_TRUE(job.await(Kind::saved, 120s));
 }
 
+/// The longest that the first save is put off, if the host that `victim` names freezes for good at
+/// any moment of a start by ushers.
+std::int64_t worst_delay_ms(int machines, const std::function<int(Rehearsal&)>& victim) {
+  const auto first_save = [&](std::optional<Time> moment) {
+    Rehearsal job(machines, 2);
+    job.cluster.network.hosts_an_usher = 10;
+    if (moment) {
+      job.run_for(*moment);
+      job.cluster.hosts.at(victim(job)).node->freeze();
+    }
+    EXPECT_TRUE(job.await(Kind::saved, 120s));
+    return job.clock.now();
+  };
+  Time latest{};
+  for (Time moment = 0ms; moment < 300ms; moment += 30ms)
+    latest = std::max(latest, first_save(moment));
+  return (latest - first_save(std::nullopt)) / 1ms;
+}
+
+TEST(Scale, AFrozenUsherOrGuestDelaysAStartByAFewSeconds) {
+  for (const int machines : {42, 120}) {
+    for (const int host : {20, 31})
+      EXPECT_LT(worst_delay_ms(machines, [&](Rehearsal&) { return host; }), 7000) << host;
+  }
+}
+
+/// That of over 100 machines may only be busy, and is borne far longer.
+TEST(Scale, AFrozenCoordinatorDelaysAStartByMore) {
+  const auto coordinator = [](Rehearsal& job) {
+    while (job.coordinator() == std::ssize(job.cluster.hosts)) job.clock.step();
+    return job.coordinator();
+  };
+  EXPECT_LT(worst_delay_ms(42, coordinator), 13'000);
+  EXPECT_LT(worst_delay_ms(120, coordinator), 50'000);
+}
+
+TEST(Scale, GuestsDoNotCallACoordinatorThatIsMerelySlow) {
+  Rehearsal job(400, 2);
+  job.cluster.network.hosts_an_usher = 20;
+  Node& coordinator = first_coordinator(job);
+  std::set<Peer> callers;
+  bool has_led = false;  // The epoch's tree brings it other callers.
+  job.cluster.network.tap = [&, referee = job.cluster.network.tap](
+                                const Process& from, const Peer& to, const Message& message) {
+    referee(from, to, message);
+    has_led |= coordinator.machine.leads();
+    if (to == coordinator.peer() && !has_led) callers.insert(from.peer());
+  };
+  for (int naps = 0; !has_led && naps < 100; ++naps) {
+    coordinator.freeze();
+    job.run_for(7s);
+    coordinator.thaw();
+    job.run_for(2ms);
+  }
+  ASSERT_TRUE(job.await(Kind::saved));
+  EXPECT_LT(callers.size(), 120);
+}
+
+TEST(Scale, AFrozenFollowerIsSoonGivenUpHoweverLongTheStartHasTaken) {
+  protocol::Patience patience;
+  patience.note(true);
+  for (int tick = 0; tick < 3600 * protocol::ticks::second; ++tick) patience.tick();
+  EXPECT_LT(patience.silence_of_a_follower(), 9 * protocol::ticks::second);
+}
+
 /// The bytes of all messages, from a start through the loss of the coordinator.
 std::size_t bytes_to_start_and_recover(int machines) {
   Clock clock(1);
