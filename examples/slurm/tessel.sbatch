@@ -32,9 +32,8 @@ for word; do
   [[ $word == --accept-older && ${SLURM_RESTART_COUNT:-0} != 0 ]] || arguments+=("$word")
 done
 
-# Names the last save, which may lie within an iteration. Empty if there is none.
-# An older build may answer for its own job, and `--json` is the one form that all builds share.
-last_saved() { "$tessel" status "$job" --json 2>/dev/null | grep -Eo '"(saved|later_saves)":[1-9][0-9]*'; }
+# Names the last save, which may lie within an iteration. Empty or 0 if there is none.
+last_saved() { "$tessel" status "$job" --field saved --field later_saves 2>/dev/null; }
 
 # With a GraceTime, Slurm signals only the nodes, and takes a script that then exits to have failed.
 is_preempted() { [[ $(squeue --noheader --jobs "$self" --Format PreemptTime 2>/dev/null) == *[0-9]* ]]; }
@@ -42,7 +41,7 @@ is_preempted() { [[ $(squeue --noheader --jobs "$self" --Format PreemptTime 2>/d
 # A job that cannot save has nothing to gain from stopping, and may yet finish.
 warn() {
   interrupted=1
-  grep -qs '"checkpoints": false' "$job/job.json" && return
+  [[ $("$tessel" status "$job" --field checkpoints 2>/dev/null) == false ]] && return
   warned=1
   [[ -z ${client:-} ]] || kill -USR1 "$client" 2>/dev/null
 }
@@ -71,7 +70,7 @@ if ((status == 75)) && is_preempted; then
   scontrol requeue "$self"
 elif [[ -n ${warned:-} ]] && ((status == 75)); then
   saved=$(last_saved)
-  if [[ -n $saved && $saved != "$saved_before" ]]; then
+  if [[ ${saved:-0} != 0 && $saved != "$saved_before" ]]; then
     scontrol requeue "$self"
   else
     echo "tessel.sbatch: this allocation saved no new iteration, nor a part of one, so another would not either." \

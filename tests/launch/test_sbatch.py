@@ -33,6 +33,16 @@ def test_a_job_that_cannot_save_is_left_to_finish(held):
     assert script.wait().stdout == printed() and not is_requeued(held)
 
 
+def test_the_status_gives_single_fields_to_scripts(held):
+    held.submit(*SIMULATED)
+    held.run_to(120)
+    held.kill_everything()
+    status = held.tessel.status(held.job)
+    lines = held.tessel("status", held.job, "--field", "saved", "--field", "checkpoints", "--field", "state").stdout.splitlines()
+    assert lines == [str(status["saved"]), "true", status["state"]] and status["saved"] > 0
+    assert "svaed" in held.tessel.start("status", held.job, "--field", "svaed").wait(1).stderr
+
+
 def test_an_allocation_that_saved_nothing_new_is_the_last(held):
     script = allocate(held, "--machines", 2)
     wait_until(lambda: "waiting for" in script.stderr, "the invitation")

@@ -56,6 +56,18 @@ def installed(held, shared_directory):
     return Installed(held, program)
 
 
+def test_fields_of_the_status_come_from_a_build_that_knows_only_json(installed, held):
+    installed.start_job()
+    held.kill_everything()
+    installed.upgrade()
+    older = installed.builds / installed.id / "bin/tessel"
+    older.unlink()
+    older.write_text("""#!/bin/sh\n[ "$*" = "status job --json" ] && echo '{"state": "stopped", "saved": 12345}'\n""")
+    older.chmod(0o700)
+    asked = ["--field", "saved", "--field", "later_saves", "--field=state", "--field", "checkpoints"]
+    assert installed("status", "job", *asked).wait().stdout == "12345\n\nstopped\ntrue\n"
+
+
 def test_a_newer_build_hands_a_stored_job_over_and_keeps_its_build_until_it_has_finished(installed, held):
     installed.start_job()
     held.kill_everything()

@@ -63,8 +63,8 @@ Coordinator::Ticks Coordinator::patience_with_arrivals() const {
   if (occasion_ != Occasion::first_start) return ticks::latecomers;
   constexpr int kNodesForEachAbsentee = 16;
   const int present = int(followers_.size());
-  const bool few_are_missing = present >= job_.machines &&
-                               (arrivals_.expected - present) * kNodesForEachAbsentee <= present;
+  const bool few_are_missing =
+      present >= job_.machines && (arrivals_.expected - present) * kNodesForEachAbsentee <= present;
   return few_are_missing ? ticks::last_spares : ticks::first_arrivals(arrivals_.last);
 }
 

@@ -37,7 +37,8 @@ void Coordinator::watch_for_silence() {
   for (auto& [peer, follower] : followers_) {
     // A spare holds up only the next epoch.
     const bool matters = preparing() || (leader() && leader()->is_holder(peer));
-    if (++follower.silence >= start_patience_.silence_of_a_follower() || (follower.is_unanswered && matters))
+    if (++follower.silence >= start_patience_.silence_of_a_follower() ||
+        (follower.is_unanswered && matters))
       silent.push_back(peer);
     else if (patience > 0 && follower.silence % ticks::overdue == 0)
       for (const Peer& lookout : lookouts_for(peer))

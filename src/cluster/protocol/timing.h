@@ -28,7 +28,7 @@ inline constexpr int detour = 300;     // A relay that was late is avoided for s
 inline constexpr int turn = 10;        // For a successor to call, before the next in line stands.
 inline constexpr int latecomers = 10;  // For machines that would be welcome but are not needed.
 inline constexpr int last_spares = 20;  // The same, for the last few of a new job.
-inline constexpr int returns = 30;     // The same, when all the machines have just been restarted.
+inline constexpr int returns = 30;      // The same, when all the machines have just been restarted.
 inline constexpr int absentees =
     70;                              // The same, if one domain would have both copies without them.
 inline constexpr int refusals = 70;  // For nodes that follow a dead coordinator to give it up.

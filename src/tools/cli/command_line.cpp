@@ -261,6 +261,16 @@ void add_options(CLI::App& command, DirectoryOptions& options) {
   option(command, "DIRECTORY", " ", options.directory, "")->required();
   if (command.get_name() != "stop")
     command.add_flag("--json", options.json, "For programs to read");
+  if (command.get_name() != "status") return;
+  command
+      .add_option(
+          "--field", options.fields,
+          "For scripts: only state, iteration, saved, later_saves or checkpoints, on a line "
+          "of its own. Repeat it for more")
+      ->option_text("NAME")
+      ->allow_extra_args(false)
+      ->check(CLI::IsMember({"state", "iteration", "saved", "later_saves", "checkpoints"}))
+      ->excludes("--json");
 }
 
 void add_options(CLI::App& command, CleanOptions& options) {

@@ -57,6 +57,7 @@ ExitStatus run_node(const NodeOptions& options);
 struct DirectoryOptions {
   std::string directory;
   bool json = false;
+  std::vector<std::string> fields;  // Of the status.
 };
 ExitStatus show_status(const DirectoryOptions& options);
 ExitStatus stop_job(const DirectoryOptions& options);

@@ -33,10 +33,11 @@ std::string own_file(const std::string& directory, const char* name) try {
 }
 
 /// Every format has `version` and `checkpoints` in job.json, and keys/version.
+nlohmann::json job_in(const std::string& directory) {
+  return nlohmann::json::parse(own_file(directory, "/job.json"), nullptr, false);
+}
+
 std::string version_needed(const std::string& command, Words words) try {
-  const auto job_in = [](const std::string& directory) {
-    return nlohmann::json::parse(own_file(directory, "/job.json"), nullptr, false);
-  };
   if (command == "node") return own_file(value_of("--join", words), "/keys/version");
   if (command == "run") {
     // The directory of a job that has nothing to go on from may be used for any other.
@@ -59,16 +60,32 @@ std::string version_needed(const std::string& command, Words words) try {
 
 }  // namespace
 
+std::optional<bool> has_checkpoints(const std::string& directory) {
+  const nlohmann::json job = job_in(directory);
+  if (!job.contains("checkpoints")) return std::nullopt;
+  return job["checkpoints"] == true;
+}
+
+std::optional<std::string> jobs_build(const std::string& command,
+                                      const std::vector<std::string>& words) {
+  const std::string needed = version_needed(command, words);
+  if (needed.empty() || needed == version()) return std::nullopt;
+  const std::optional<std::string> kept = kept_command(needed);
+  return kept == command_of_this_build() ? std::nullopt : kept;
+}
+
 void hand_over_to_jobs_build(int count, char** words) {
   if (count < 3) return;
   const std::vector<std::string> rest(words + 2, words + count);
-  const std::string needed = version_needed(words[1], rest);
-  if (needed.empty() || needed == version()) return;
-  std::optional<std::string> command = kept_command(needed);
-  if (!command || *command == command_of_this_build()) return;
+  // An older build lacks that option, so this one picks the fields from its answer.
+  if (words[1] == std::string_view("status") && !value_of("--field", rest).empty()) return;
+  std::optional<std::string> command = jobs_build(words[1], rest);
+  if (!command) return;
 
-  if (words[1] == std::string_view("run"))
-    std::fprintf(stderr, "tessel: the job stays with Tessel %s, which began it\n", needed.c_str());
+  if (words[1] == std::string_view("run")) {
+    std::fprintf(stderr, "tessel: the job stays with Tessel %s, which began it\n",
+                 version_needed(words[1], rest).c_str());
+  }
   std::vector<char*> theirs(words, words + count + 1), environment;
   theirs[0] = command->data();
   for (char** entry = environ; *entry; ++entry)

@@ -4,9 +4,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/file.h"
+#include "base/process.h"
 #include "base/version.h"
 #include "cluster/checkpoint/verify.h"
 #include "cluster/launch/allocation.h"
@@ -16,6 +18,7 @@
 #include "cluster/launch/status.h"
 #include "cluster/node/job_directory.h"
 #include "cluster/node/node.h"
+#include "tools/cli/hand_over.h"
 #include "tools/cli/program.h"
 
 namespace tessel::cli {
@@ -46,6 +49,35 @@ void become_owner_if_root(const std::string& directory) {
   if (::geteuid() != 0 || ::stat(directory.c_str(), &status) < 0 || status.st_uid == 0) return;
   if (::setgroups(0, nullptr) < 0 || ::setgid(status.st_gid) < 0 || ::setuid(status.st_uid) < 0)
     throw_errno("cannot act as the owner of " + directory);
+}
+
+launch::Json status_by_jobs_build(const std::string& directory) {
+  const std::optional<std::string> other = jobs_build("status", {directory});
+  if (!other) {
+    become_owner_if_root(directory);
+    return launch::status_of(directory);
+  }
+  ::unsetenv(kLauncherVariable);
+  const auto answer = answer_of({.words = {*other, "status", directory, "--json"}});
+  launch::Json status = launch::Json::parse(answer.value_or(""), nullptr, false);
+  if (!status.is_object())
+    throw WorldError("the build that began the job gave no status; ask without --field to see why");
+  return status;
+}
+
+/// A field that is absent gets an empty line.
+void show_fields(const DirectoryOptions& options) {
+  // A batch script asks for `checkpoints` when time is short, so that waits for no machine.
+  const bool needs_status =
+      std::ranges::any_of(options.fields, [](auto& name) { return name != "checkpoints"; });
+  launch::Json status =
+      needs_status ? status_by_jobs_build(options.directory) : launch::Json::object();
+  become_owner_if_root(options.directory);
+  if (const auto saves = has_checkpoints(options.directory)) status["checkpoints"] = *saves;
+  for (const std::string& name : options.fields) {
+    const launch::Json value = status.value(name, launch::Json(""));
+    fmt::print("{}\n", value.is_string() ? value.get<std::string>() : value.dump());
+  }
 }
 
 }  // namespace
@@ -95,6 +127,10 @@ ExitStatus run_node(const NodeOptions& options) {
 }
 
 ExitStatus show_status(const DirectoryOptions& options) {
+  if (!options.fields.empty()) {
+    show_fields(options);
+    return ExitStatus::done;
+  }
   become_owner_if_root(options.directory);
   const launch::Json status = launch::status_of(options.directory);
   fmt::print("{}", options.json ? launch::to_line(status) : launch::status_text(status));
