@@ -57,6 +57,15 @@ def seconds_of(pid: int) -> float:
     return int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
 
 
+def seconds_of_all() -> dict[int, float]:
+    """It takes far less time than to find out which process is which, and the job goes on meanwhile."""
+    seconds = {}
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with suppress(OSError):
+            seconds[pid] = seconds_of(pid)
+    return seconds
+
+
 def holder_of(address: Path) -> int | None:
     """The process that listens at an address which the job has published."""
     port = re.search(r":(\d+)/", address.read_text()) if address.exists() else None
@@ -95,7 +104,7 @@ def rehearse(tessel: Tessel, machines: int, patience: float, slower: float, only
     events = tessel.directory / "events"
     began, before = time.monotonic(), network_counts()
     run = tessel.start("run", tessel.write(PROGRAM), "-n", machines, "--simulate-machines", machines, "--spares", 2, "--job", "job",
-                       "--events", events, "--set", f"cells={machines * 100}")
+                       "--events", events, "--set", f"cells={machines * 100}", prefix=["nice", "-19"])  # Or it would starve this script.
 
     addresses = {role: tessel.directory / "job" / "addresses" / name for role, name in [("coordinator", "coordinator"), ("keeper", "client")]}
     has_started = threading.Event()
@@ -104,21 +113,16 @@ def rehearse(tessel: Tessel, machines: int, patience: float, slower: float, only
         threading.Thread(target=hold_back, args=(address, slower, has_started, caught_at), daemon=True).start()
     used: dict[int, float] = {}
 
-    def note_use() -> None:
-        for pid in tessel.processes():
-            with suppress(OSError):
-                used[pid] = seconds_of(pid)
-
     def phase(name: str, event: str, count: int) -> None:
         nonlocal began, before
         wait_until(lambda: events.exists() and len(events_in(events, event)) >= count, name, timeout=patience)
-        seconds, now = time.monotonic() - began, network_counts()
-        pids = {role: pid for role, address in addresses.items() if (pid := holder_of(address))}
-        work = [f"{role} {1e3 * (seconds_of(pid) - used.get(pid, 0)) / machines:.2f} ms" for role, pid in pids.items()]
+        seconds, now, used_now = time.monotonic() - began, network_counts(), seconds_of_all()
         has_started.set()
+        pids = {role: pid for role, address in addresses.items() if (pid := holder_of(address))}
+        work = [f"{role} {1e3 * (used_now.get(pid, 0) - used.get(pid, 0)) / machines:.2f} ms" for role, pid in pids.items()]
         counts = (now - before) + counts_of(list(tessel.processes()) if event == "started" else [])
         print(f"{name:22}{seconds:7.1f} s  ", "  ".join(f"{key} {value / machines:.1f}" for key, value in counts.items()), "", "  ".join(work), flush=True)
-        note_use()
+        used.update(seconds_of_all())
         began, before = time.monotonic(), now
 
     phase("start", "started", 1)
@@ -130,8 +134,8 @@ def rehearse(tessel: Tessel, machines: int, patience: float, slower: float, only
     phase("two saves", "saved", 2)
     coordinator, others = roles(tessel)
     for losses, name in enumerate(["a node", "the coordinator"], 1):
-        note_use()
         resumptions = len(events_in(events, "resumed"))  # A busy host may have caused some.
+        used.update(seconds_of_all())
         os.killpg(others[len(others) // 2] if losses == 1 else coordinator, signal.SIGKILL)
         began, before = time.monotonic(), network_counts()
         phase(f"without {name}", "resumed", resumptions + 1)
