@@ -182,6 +182,9 @@ void Stages::begin(const Binding& binding) {
       // It asks only for the boxes' sizes, and needs room for the elements of them all.
       const std::int64_t sharers = std::ranges::count(actions_, action.keyed, &Action::keyed);
       for (Box& box : source.boxes) box.high[0] += (sharers - 1) * box.extent(0);
+      source.most_elements = double(sharers);
+      for (int d = 0; d < sweep_.rank; ++d)
+        source.most_elements *= double(binding.region().ranges[d].count);
       action.keyed->begin(worker_.instances.dense(*target).shared_layout(), source);
     }
   }

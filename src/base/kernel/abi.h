@@ -99,7 +99,7 @@ struct Taker {
   const char* inputs[kMostInputs];
   int64_t taken;
   /// A table's: for each group of its `states`, whether they are set up. If it `is_crowded`, all
-  /// are.
+  /// are, or else it has `counts`.
   char* ready;
   bool is_crowded;
 };

@@ -7,6 +7,7 @@
 #include <set>
 #include <tuple>
 
+#include "base/copying.h"
 #include "base/rounding.h"
 #include "comm/collectives/forwarding.h"
 #include "comm/collectives/setup.h"
@@ -220,10 +221,56 @@ Piece ReduceOnce::combine_alike(std::span<const Piece> pieces,
   return {label, nullptr, totals};
 }
 
+/// Where keys stay near their elements, an owner has nearly all of a block itself, and its
+/// neighbours a few roots. Only those need be combined.
+std::optional<Piece> ReduceOnce::combine_with_widest(
+    std::span<const Piece> pieces, const std::function<char*(std::size_t)>& take) {
+  const auto widest =
+      std::ranges::max_element(pieces, {}, [](const Piece& one) { return one.label.count; });
+  const std::int32_t first = widest->label.first, count = widest->label.count;
+  std::int64_t others = -count;
+  for (const Piece& piece : pieces) others += piece.label.count;
+  if (!widest->is_dense() || others == 0 || others > count / 2) return std::nullopt;
+
+  std::vector<Piece> few(pieces.begin(), pieces.end());
+  Piece& shared = few[widest - pieces.begin()];
+  shared.label = {.reduction = shared.label.reduction, .source = shared.label.source};
+  std::vector<Index> reached = reached_by(few);
+  if (reached.front() < Index(first) || reached.back() >= Index(first + count)) return std::nullopt;
+  const std::vector<std::uint16_t> offsets(reached.begin(), reached.end());
+  for (Index& place : reached) place -= first;
+
+  const std::size_t bytes = combiners_[shared.label.reduction].element_bytes;
+  Buffer own(reached.size() * bytes, Contents::anything), combined;
+  copy_from_places(own.data(), widest->elements, reached.data(), std::ssize(reached), bytes);
+  shared.label.count = std::int32_t(reached.size());
+  shared.offsets = offsets.data();
+  shared.elements = own.data();
+  const Piece met = combine_any(few, [&](std::size_t wanted) {
+    combined.reserve(wanted);
+    return combined.data();
+  });
+
+  Piece all{pieces.front().label};
+  all.label.first = first;
+  all.label.count = count;
+  char* const totals = take(count * bytes);
+  std::copy_n(widest->elements, count * bytes, totals);
+  copy_to_places(totals, met.elements, reached.data(), std::ssize(reached), bytes);
+  all.elements = totals;
+  return all;
+}
+
 Piece ReduceOnce::combine(std::span<const Piece> pieces,
                           const std::function<char*(std::size_t)>& take) {
   if (pieces.size() == 1) return pieces.front();
   if (have_the_same_roots(pieces)) return combine_alike(pieces, take);
+  if (const std::optional<Piece> all = combine_with_widest(pieces, take)) return *all;
+  return combine_any(pieces, take);
+}
+
+Piece ReduceOnce::combine_any(std::span<const Piece> pieces,
+                              const std::function<char*(std::size_t)>& take) {
   const std::vector<Index> reached = reached_by(pieces);
   Piece all{pieces.front().label};
   all.label.count = reached.size();

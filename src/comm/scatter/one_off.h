@@ -68,6 +68,9 @@ class ReduceOnce {
  private:
   Piece combine(std::span<const Piece> pieces, const std::function<char*(std::size_t)>& take);
   Piece combine_alike(std::span<const Piece> pieces, const std::function<char*(std::size_t)>& take);
+  std::optional<Piece> combine_with_widest(std::span<const Piece> pieces,
+                                           const std::function<char*(std::size_t)>& take);
+  Piece combine_any(std::span<const Piece> pieces, const std::function<char*(std::size_t)>& take);
   void combine_nodes(collectives::Run ranks, std::vector<Piece>& pieces);
 
   collectives::Team& team_;

@@ -130,9 +130,11 @@ std::string take_ramps(Writer& writer, const KeyedText& text, const std::string&
     all_ends += fmt::format(" | first{0} | last{0}", s);
     make_all_ready += in_scope_of(
         writer, s, step,
-        fmt::format("if (!taker{0}.is_crowded)\nfor (int64_t slot = first{0} & -tk::kKeysPerGroup; "
-                    "slot <= last{0}; slot += tk::kKeysPerGroup)\n{1}",
-                    s, make_ready(writer, step.reduction, "slot")));
+        fmt::format(
+            "if (!taker{0}.is_crowded || {2})\nfor (int64_t slot = first{0} & -tk::kKeysPerGroup; "
+            "slot <= last{0}; slot += tk::kKeysPerGroup)\n{1}",
+            s, make_ready(writer, step.reduction, "slot"),
+            only_counts(writer.program.source, steps_of(writer.program, step.reduction))));
     take += in_scope_of(writer, s, step,
                         call_step(writer, step.reduction, "accumulate",
                                   fmt::format("((State*)states)[first{} + x]{}", s, step.inputs)) +

@@ -1,1 +1,2 @@
 tessel_component(reductions tessel_dense tessel_scatter tessel_plan)
+target_compile_options(tessel_reductions PRIVATE -fopenmp-simd)

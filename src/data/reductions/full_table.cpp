@@ -1,5 +1,6 @@
 // The table of a keyed reduction whose keys are few enough to have a place each.
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 #include "base/copying.h"
@@ -46,7 +47,17 @@ class FullTable : public StateTable {
                        std::min(kGroup, bins_->keys() - group * kGroup));
     ready_[group] = true;
   }
-  char* ready() { return ready_.data(); }
+  void make_all_ready(const Operation& operation) {
+    for (auto end = ready_.begin(); end != ready_.end();) {
+      const auto begin = std::find(end, ready_.end(), false);
+      end = std::find(begin, ready_.end(), true);
+      const std::int64_t first = (begin - ready_.begin()) * kGroup,
+                         stop = std::min((end - ready_.begin()) * kGroup, bins_->keys());
+      if (first < stop) operation.identity(states_ + first * operation.state_bytes(), stop - first);
+      std::fill(begin, end, true);
+    }
+  }
+  std::span<char> ready() { return ready_; }
 
  private:
   /// Listing a key costs about as much time as sending and combining this many bytes.
@@ -109,50 +120,99 @@ class FullTable : public StateTable {
 };
 
 /// A group of states is set up when one of them is first touched, so untouched ones cost nothing.
+/// But asking whether it is takes as long as a short step, and halves the misses that overlap. So
+/// a table whose groups will nearly all be touched is `crowded`: nobody asks.
 class DirectTable : public FullTable {
  public:
   Kind kind() const override { return Kind::direct; }
 
   void begin(const Operation& operation, const Shape& shape) override {
-    memory_.reserve(round_up(shape.bins->keys(), kGroup) * operation.state_bytes());
-    // With so many elements, setting up every state costs less than asking if each is ready.
-    constexpr std::int64_t kElementsPerKey = 8, kBytesPerElement = 4;
+    operation_ = operation;
+    shape_ = shape;
     const std::int64_t keys = shape.bins->keys(), bytes = keys * operation.state_bytes();
-    is_crowded_ =
-        operation.reducer->take_strips && keys > 0 &&
-        shape.elements.size() <= UINT32_MAX / kernel::Taker::kMostCountsPerElement &&
-        shape.elements.size() >= std::max(kElementsPerKey * keys, bytes / kBytesPerElement);
-    use(operation, *shape.bins, memory_.data(), is_crowded_);
-    if (is_crowded_) operation.identity(memory_.data(), keys);
-    words_ = is_crowded_ && operation.plan->only_counts ? bytes / sizeof(std::int64_t) : 0;
-    counts_.reserve(words_ * sizeof(std::uint32_t));
-    std::fill_n(counts(), words_, 0);
+    memory_.reserve(round_up(keys, kGroup) * operation.state_bytes());
+    use(operation, *shape.bins, memory_.data(), false);
+
+    constexpr std::int64_t kElementsPerKey = 8, kBytesPerElement = 4, kKeysPerElement = 8;
+    const std::int64_t elements = shape.elements.size();
+    may_crowd_ = operation.reducer->take_strips && keys > 0 &&
+                 elements <= UINT32_MAX / kernel::Taker::kMostCountsPerElement &&
+                 elements >= keys / kKeysPerElement;
+    takes_strips_ =
+        may_crowd_ && elements >= std::max(kElementsPerKey * keys, bytes / kBytesPerElement);
+    is_crowded_ = false;
+    loans_ = words_ = 0;
+    if (takes_strips_) crowd();
   }
 
+  /// How blocks are lent may depend on fusion. So a table that turns out to be crowded starts to
+  /// take strips, which may leave a run out of lanes, only if no order can change a bit.
   bool lend(kernel::Taker& taker) override {
+    if (may_crowd_ && !is_crowded_ && std::has_single_bit(loans_++) && is_touched_all_over()) {
+      crowd();
+      takes_strips_ = operation_.plan->exact;
+    }
     taker.states = memory_.data();
     taker.counts = counts();
-    taker.ready = ready();
-    return taker.is_crowded = is_crowded_;
+    taker.ready = ready().data();
+    taker.is_crowded = is_crowded_;
+    return takes_strips_;
   }
+
+  bool cuts_tallies() const override { return is_crowded_ && shape_.tallies != nullptr; }
 
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
     auto* const words = reinterpret_cast<std::uint64_t*>(memory_.data());
-    std::transform(words, words + std::exchange(words_, 0), counts(), words, std::plus());
-    FullTable::cut(operation, arena, pieces);
+    const std::size_t counted = std::exchange(words_, 0);
+    if (!cuts_tallies()) {
+      std::transform(words, words + counted, counts(), words, std::plus());
+      return FullTable::cut(operation, arena, pieces);
+    }
+    const std::size_t in_group = kGroup * operation.state_bytes() / sizeof *words;
+    for (std::size_t first = 0, group = 0; first < counted; first += in_group, ++group)
+      if (ready()[group] != 0)
+        std::transform(words + first, words + std::min(first + in_group, counted), counts() + first,
+                       counts() + first, std::plus());
+    use(shape_.tallies->operation(), *shape_.bins, counts_.data(), true);
+    FullTable::cut(shape_.tallies->operation(), arena, pieces);
   }
 
   void add(const Operation& operation, const Elements& elements,
            const std::int64_t* keys) override {
-    operation.reducer->accumulate_by_key(operation.context, memory_.data(), keys, ready(),
+    operation.reducer->accumulate_by_key(operation.context, memory_.data(), keys, ready().data(),
                                          elements.inputs, elements.count);
   }
 
  private:
   std::uint32_t* counts() const { return reinterpret_cast<std::uint32_t*>(counts_.data()); }
 
+  /// Sorted keys, or a tile's neighbours, lie in a few parts of the table.
+  bool is_touched_all_over() {
+    const std::size_t parts = std::min<std::size_t>(32, ready().size());
+    std::size_t untouched = 0;
+    for (std::size_t part = 0; part < parts; ++part) {
+      const std::size_t first = ready().size() * part / parts,
+                        end = ready().size() * (part + 1) / parts;
+      untouched += std::memchr(&ready()[first], true, end - first) == nullptr ? 1 : 0;
+    }
+    return untouched <= parts / 4;
+  }
+
+  void crowd() {
+    is_crowded_ = true;
+    if (operation_.plan->only_counts) {
+      words_ = shape_.bins->keys() * operation_.state_bytes() / sizeof(std::int64_t);
+      counts_.reserve(words_ * sizeof(std::uint32_t));
+      std::fill_n(counts(), words_, 0);
+    }
+    if (shape_.tallies == nullptr) make_all_ready(operation_);
+  }
+
+  Operation operation_;
+  Shape shape_{};
   Buffer memory_;
-  bool is_crowded_ = false;
+  bool may_crowd_ = false, is_crowded_ = false, takes_strips_ = false;
+  std::size_t loans_ = 0;
   Buffer counts_;  // As in kernel::Taker, for so many words.
   std::size_t words_ = 0;
 };

@@ -73,9 +73,13 @@ void KeyedReduction::begin(dense::SharedLayout target, const Source& source) {
   if (!bins_ || &bins_->layout() != target.get()) bins_ = std::make_unique<Bins>(std::move(target));
   replicated_ = source.replicated;
   by_dimensions_ = !source.dimensions.empty();
+  in_tallies_ = !by_dimensions_ && !whole_ && Tallies::suffice_for(source.most_elements);
+  if (in_tallies_ && !tallies_) tallies_ = Tallies::of(operation_);
+  in_tallies_ = in_tallies_ && tallies_;
   tables_.resize(source.boxes.size());
   for (std::size_t i = 0; i < tables_.size(); ++i) {
-    const StateTable::Shape shape{bins_.get(), source.boxes[i], &source.dimensions, whole_};
+    const StateTable::Shape shape{bins_.get(), source.boxes[i], &source.dimensions, whole_,
+                                  in_tallies_ ? tallies_.get() : nullptr};
     const StateTable::Kind kind = kind_for(operation_, shape);
     if (shape.elements.empty()) {
       tables_[i].reset();
@@ -110,7 +114,7 @@ void KeyedReduction::deliver(collectives::Team& team, std::span<const Delivery> 
        is_nearly_local = collectives::has_several_stages(team.endpoint().placement());
   for (const auto [keyed, target] : deliveries) {
     keyed->cut(static_cast<int>(combiners.size()), arena, keyed->replicated_ ? complete : pieces);
-    const Operation& operation = keyed->operation_;
+    const Operation operation = keyed->operation_of_pieces();
     mergers.push_back(keyed->merger());
     combiners.push_back(mergers.back() ? scatter::Combiner{operation.state_bytes()}
                                        : operation.combiner());
@@ -140,9 +144,13 @@ void KeyedReduction::deliver(collectives::Team& team, std::span<const Delivery> 
                                       *deliveries[i].target);
 }
 
+Operation KeyedReduction::operation_of_pieces() const {
+  return in_tallies_ ? tallies_->operation() : operation_;
+}
+
 scatter::ReduceOnce::Merger KeyedReduction::merger() {
   if (records_) return std::bind_front(&Records::merge, &*records_);
-  if (operation_.plan->exact) return std::bind_front(merge_exact, operation_);
+  if (operation_.plan->exact) return std::bind_front(merge_exact, operation_of_pieces());
   return {};
 }
 
@@ -155,6 +163,7 @@ void KeyedReduction::cut(int number, Arena& arena, std::vector<Piece>& pieces) {
       piece.label.reduction = number;
       piece.label.source = team_->own_tiles().begin + static_cast<int>(i);
       if (records_) records_->condense(piece, arena);
+      if (in_tallies_ && !tables_[i]->cuts_tallies()) tallies_->narrow(piece, arena);
     }
   }
 }
@@ -210,8 +219,13 @@ void KeyedReduction::finalize_exact_bin(std::span<const Piece> pieces, std::int6
   const bool in_place = operation_.plan->result_is_state;
   if (!in_place) scratch_.resize(std::max(scratch_.size(), keys * operation_.state_bytes()));
   char* const states = in_place ? results : scratch_.data();
-  operation_.identity(states, keys);
-  combine_exact(operation_, pieces, states);
+  const Operation operation = operation_of_pieces();
+  if (in_tallies_)
+    bin_of_tallies_.resize(std::max(bin_of_tallies_.size(), keys * operation.state_bytes()));
+  char* const totals = in_tallies_ ? bin_of_tallies_.data() : states;
+  operation.identity(totals, keys);
+  combine_exact(operation, pieces, totals);
+  if (in_tallies_) tallies_->widen(totals, states, keys);
   if (!in_place) operation_.finalize(states, results, keys);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <optional>
 #include <span>
@@ -14,6 +15,7 @@
 namespace tessel::reductions {
 
 class StateTable;
+class Tallies;
 
 /// A reduction by key or along dimensions, from the sweep that fills a table for each tile to the
 /// delivery of the results.
@@ -35,14 +37,16 @@ class KeyedReduction {
     bool replicated = false;
     /// The sweep's dimensions whose positions are the target's; or none, if keys come in columns.
     std::vector<int> dimensions;
+    /// At most so many come, to all the tiles together.
+    double most_elements = std::numeric_limits<double>::infinity();
   };
   void begin(dense::SharedLayout target, const Source& source);
 
   /// The Group action. `keys` are row-major positions in the target, or null for a strand.
   void add(const kernel::Context& context, TileId tile, const Elements& elements,
            const std::int64_t* keys);
-  /// Gives the taker the tile's table, if it has a place for every key. Returns whether it is
-  /// crowded.
+  /// Gives the taker the tile's table, if it has a place for every key. Returns whether the
+  /// reducer's `take_strips` is to be used.
   bool lend(TileId tile, kernel::Taker& taker);
   /// Along dimensions: a state for each key in the tile's box, in the target's row-major order.
   char* states(TileId tile);
@@ -55,6 +59,8 @@ class KeyedReduction {
   static void deliver(collectives::Team& team, std::span<const Delivery> deliveries);
 
  private:
+  /// The one whose states are in the pieces.
+  Operation operation_of_pieces() const;
   /// None if pieces combine along the fixed tree.
   scatter::ReduceOnce::Merger merger();
   /// Appends the pieces of all this worker's tiles.
@@ -68,10 +74,11 @@ class KeyedReduction {
   Operation operation_;
   std::optional<Operation> whole_;
   std::optional<Records> records_;
+  std::unique_ptr<Tallies> tallies_;
   std::unique_ptr<Bins> bins_;
-  bool replicated_ = false, by_dimensions_ = false;
+  bool replicated_ = false, by_dimensions_ = false, in_tallies_ = false;
   std::vector<std::unique_ptr<StateTable>> tables_;
-  std::vector<char> scratch_;
+  std::vector<char> scratch_, bin_of_tallies_;
   std::uint64_t large_deliveries_ = 0;
   bool is_crowded_ = false;
 };

@@ -8,6 +8,7 @@
 #include "data/dense/box.h"
 #include "data/reductions/bins.h"
 #include "data/reductions/operation.h"
+#include "data/reductions/tallies.h"
 
 namespace tessel::reductions {
 
@@ -26,6 +27,7 @@ class StateTable {
     dense::Box elements;  // The tile's positions in the sweep.
     const std::vector<int>* dimensions;
     std::optional<Operation> whole;
+    const Tallies* tallies;  // If pieces are to travel as those.
   };
 
   virtual ~StateTable() = default;
@@ -34,12 +36,15 @@ class StateTable {
   virtual void begin(const Operation& operation, const Shape& shape) = 0;
   /// Not for a box, whose `states` a kernel updates in place.
   virtual void add(const Operation&, const Elements&, const std::int64_t* /*keys*/) {}
-  /// Gives the taker its states, if there is a place for every key. Returns whether all are set up.
+  /// Gives the taker its states, if there is a place for every key. Returns whether the
+  /// reducer's `take_strips` is to be used.
   virtual bool lend(kernel::Taker&) { return false; }
   virtual char* states() { return nullptr; }
   /// Appends its states as pieces with no source or reduction yet. If two are for one bin, no
   /// key has elements in both. They point into the table or the arena.
   virtual void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) = 0;
+  /// Whether those pieces have tallies already.
+  virtual bool cuts_tallies() const { return false; }
 };
 
 std::unique_ptr<StateTable> make_box_table();
