@@ -100,6 +100,11 @@ class Builder {
   tree::ReductionId count;               // A plain sum of ints, for the compiler's own tests.
   std::set<ArrayId> changing;            // By the innermost loop.
   int loop_depth = 0;                    // A recursive function counts as a loop.
+  /// The steps of reductions that are written out as calls. Equal uses then share their work.
+  struct StepFunctions {
+    tree::FunctionId identity, accumulate, finalize;
+  };
+  std::map<tree::ReductionId, StepFunctions> step_functions;
 
  private:
   Axes axes_of(const Expr& region);

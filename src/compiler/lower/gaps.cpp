@@ -119,14 +119,17 @@ class GapWriter {
     return builder_.program.source.functions.add(std::move(out));
   }
 
-  Expr write_fold(std::vector<Expr> parameters, std::vector<std::vector<Expr>> elements) {
-    parameters_ = std::move(parameters);
-    Expr state = call(identity_, {});
+  Expr write_fold(const tree::Reduce& use, std::vector<std::vector<Expr>> elements) {
+    const Builder::StepFunctions steps =
+        builder_.step_functions.insert({use.reduction, {identity_, accumulate_, finalize_}})
+            .first->second;
+    parameters_ = use.parameters;
+    Expr state = call(steps.identity, {});
     for (std::vector<Expr>& inputs : elements) {
       inputs.insert(inputs.begin(), std::move(state));
-      state = call(accumulate_, std::move(inputs));
+      state = call(steps.accumulate, std::move(inputs));
     }
-    return call(finalize_, {std::move(state)});
+    return call(steps.finalize, {std::move(state)});
   }
 
  private:
@@ -221,7 +224,7 @@ tree::FunctionId state_after_gap(Builder& builder, tree::ReductionId original) {
 
 Expr fold_by_calls(Builder& builder, const tree::Reduce& use,
                    std::vector<std::vector<Expr>> elements) {
-  return GapWriter(builder, use.reduction).write_fold(use.parameters, std::move(elements));
+  return GapWriter(builder, use.reduction).write_fold(use, std::move(elements));
 }
 
 Expr count_indices(const Builder& builder, const Region& region) {

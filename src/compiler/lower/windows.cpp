@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/kernel/arithmetic.h"
 #include "compiler/ir/affine.h"
+#include "compiler/ir/constants.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/derived_reductions.h"
@@ -98,6 +100,28 @@ Expr at(Expr term, const std::vector<VariableId>& names, const std::vector<std::
   return term;
 }
 
+/// Puts in the bounds of a named window, so that a reduction's `index` is a number too.
+Expr with_bounds_of(const Builder& builder, const Expr& window, Expr input) {
+  const auto axes = builder.program.regions.find(VariableId(window.id));
+  if (window.op != Op::variable || axes == builder.program.regions.end()) return input;
+  const Region region{axes->first, axes->second};
+  rewrite(input, [&](Expr& part) {
+    const bool is_count = part.builtin == Builtin::range_count;
+    if ((is_count || part.builtin == Builtin::range_position) && part.operands[0].op == Op::axis &&
+        same(part.operands[0].operands[0], window)) {
+      const int d = int(part.operands[0].id);
+      const auto first = constant_of(builder.first_of(region, d)),
+                 index = constant_of(part.operands.back());
+      if (is_count)
+        part = builder.count_of(region, d);
+      else if (first && index)
+        part = integer(kernel::subtract(*index, *first));
+    }
+    fold_constants(part);
+  });
+  return input;
+}
+
 /// The window's indices, if `terms` read one and are small enough to repeat for each.
 std::vector<std::vector<std::int64_t>> window_of(const Builder& builder, const Expr& terms,
                                                  const tree::Domain& domain, const Site& site) {
@@ -130,7 +154,8 @@ std::optional<Expr> written_as_calls(Builder& builder, const Expr& expr, const S
   std::vector<std::vector<Expr>> elements;
   for (const auto& index : window_of(builder, terms, reduce.domain, site))
     for (auto& inputs = elements.emplace_back(); const Expr& input : reduce.inputs)
-      inputs.push_back(at(input, reduce.domain.indices, index));
+      inputs.push_back(
+          with_bounds_of(builder, reduce.domain.region, at(input, reduce.domain.indices, index)));
   if (elements.empty()) return std::nullopt;
   return fold_by_calls(builder, reduce, std::move(elements));
 }
