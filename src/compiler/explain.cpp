@@ -255,6 +255,8 @@ class Explainer {
           "(where memory is the limit, some trips leave " + replayed +
               " for the next to compute again)",
           1);
+    if (sweep.may_be_put_off)
+      say(span, "(large arrays go through several trips at once, block by block)", 1);
     for (const std::string& need : needs_of(sweep)) say(span, "(" + need + ")", 1);
   }
 

@@ -379,7 +379,8 @@ void Executor::execute(const plan::Sweep& sweep) {
   }
   std::unique_ptr<Sweeper>& sweeper = kept_[current_].sweeper;
   if (!sweeper) sweeper = std::make_unique<Sweeper>(worker_, sweep);
-  if (!sweep.replayed.empty() && std::ranges::count(lagging_, sweeper.get()) == 0)
+  if ((sweep.may_be_put_off || !sweep.replayed.empty()) &&
+      std::ranges::count(lagging_, sweeper.get()) == 0)
     lagging_.push_back(sweeper.get());
   // The products that it has fed can then travel at the same time as the halo.
   sweeper->run([this] {

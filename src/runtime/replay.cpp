@@ -89,6 +89,23 @@ int Replay::nesting_now() {
   return depth == 2 && !begins_cycle ? 0 : depth - 1;
 }
 
+void Replay::lag(const Binding& binding, std::span<Instance* const> arrays) {
+  binding_ = &binding;
+  arrays_ = arrays;
+  may_lag_ = sweep_.may_be_put_off || !sweep_.replayed.empty();
+  replayed_.clear();
+  inputs_.clear();
+  for (std::uint32_t i = 0; i < sweep_.operands.size(); ++i)
+    if (const plan::Operand& operand = sweep_.operands[i];
+        sweep_.may_be_put_off || !sweep_.stages[operand.stage].stores.empty())
+      (operand.writes ? replayed_ : inputs_).push_back(arrays[i]);
+  for_each_replayed_emit(sweep_, [&](plan::ProductId id) {
+    const plan::Product& product = worker_.plan.products[id];
+    inputs_.push_back(worker_.instances.name(product.matrix).get());
+    if (product.weights) inputs_.push_back(worker_.instances.name(product.weights->array).get());
+  });
+}
+
 const Slide* Replay::begin(const Binding& binding, std::span<Instance* const> arrays,
                            bool can_slide) {
   if (sweep_.replayed.empty() && sweep_.fleeting.empty()) return nullptr;
@@ -96,20 +113,7 @@ const Slide* Replay::begin(const Binding& binding, std::span<Instance* const> ar
   if (binding.region().size() / worker_.team.tiles() < kLeastElements ||
       binding.layout().is_replicated())
     return nullptr;
-  binding_ = &binding;
-  arrays_ = arrays;
-  may_lag_ = !sweep_.replayed.empty();
-  replayed_.clear();
-  inputs_.clear();
-  for (std::uint32_t i = 0; i < sweep_.operands.size(); ++i)
-    if (const plan::Operand& operand = sweep_.operands[i];
-        !sweep_.stages[operand.stage].stores.empty())
-      (operand.writes ? replayed_ : inputs_).push_back(arrays[i]);
-  for_each_replayed_emit(sweep_, [&](plan::ProductId id) {
-    const plan::Product& product = worker_.plan.products[id];
-    inputs_.push_back(worker_.instances.name(product.matrix).get());
-    if (product.weights) inputs_.push_back(worker_.instances.name(product.weights->array).get());
-  });
+  lag(binding, arrays);
   if (!can_slide) return nullptr;
 
   slide_ = {.replays = std::span(trips_).first(dry_trips_),

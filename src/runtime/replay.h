@@ -23,6 +23,8 @@ class Replay {
   /// How to run the open binding this time, or null for the plain way. `end` follows its pass.
   const Slide* begin(const Binding& binding, std::span<Instance* const> arrays, bool can_slide);
   void end();
+  /// Notes which arrays the sweep may from now on leave unstored. `begin` does so too.
+  void lag(const Binding& binding, std::span<Instance* const> arrays);
 
   /// Whether the step neither needs the replayed arrays nor changes what they are made from.
   bool can_lag_past(const plan::Step& step) const;

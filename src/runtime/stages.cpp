@@ -124,6 +124,23 @@ void Stages::replay(const Binding& binding, const Slide& slide) {
   });
 }
 
+void Stages::for_each_block(const Binding& binding,
+                            const std::function<void(int, kernel::Block&)>& visit) {
+  const auto shares = binding.shares();
+  worker_.threads.run(binding.slabs(), [&](int thread, std::int64_t slab) {
+    const auto& share = std::ranges::upper_bound(shares, slab, {}, &Binding::Share::first_slab)[-1];
+    Workspace& workspace = worker_.workspaces[thread];
+    lay_out(workspace, binding);
+    kernel::Block block{.operands = share.views, .columns = workspace.columns.data()};
+    const std::int64_t end = share.blocks.first_of_slab(slab - share.first_slab + 1);
+    for (auto number = share.blocks.first_of_slab(slab - share.first_slab); number < end;
+         ++number) {
+      share.blocks.get_bounds(number, block.low, block.high);
+      visit(thread, block);
+    }
+  });
+}
+
 void Stages::run(const Binding& binding, const AfterBlock& after_block, const Slide* slide) {
   slide_ = slide;
   begin(binding);

@@ -31,6 +31,9 @@ class Stages {
   bool can_slide(const Binding& binding) const;
   /// Makes only the slide's replays.
   void replay(const Binding& binding, const Slide& slide);
+  /// In place of `run`, in any order and on any thread, with the columns laid out.
+  void for_each_block(const Binding& binding,
+                      const std::function<void(int thread, kernel::Block&)>& visit);
   void finish_seams(const Binding& binding, std::uint32_t stage);
   void end();
 

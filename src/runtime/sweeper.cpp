@@ -35,6 +35,11 @@ Sweeper::Sweeper(Worker& worker, const plan::Sweep& sweep)
 
 void Sweeper::run(const std::function<void()>& meanwhile) {
   const auto run_stages = [&](const Binding& binding) {
+    if (put_off_.suit(binding, arrays_)) {
+      replay_.lag(binding, arrays_);
+      return put_off_.add(binding);
+    }
+    put_off_.run();
     Stages::AfterBlock send;
     if (meanwhile && !binding.tables().is_searching() && early_halos_.begin(binding, arrays_))
       send = [&](const Binding::Share& share, std::int64_t blocks) {
@@ -47,7 +52,10 @@ void Sweeper::run(const std::function<void()>& meanwhile) {
   early_halos_.end();
 }
 
-void Sweeper::catch_up() { replay_.catch_up(std::bind_front(&Stages::replay, &stages_)); }
+void Sweeper::catch_up() {
+  replay_.catch_up(std::bind_front(&Stages::replay, &stages_));
+  put_off_.run();
+}
 
 void Sweeper::run_instead(const std::function<void(const Binding&)>& work,
                           const std::function<void()>& meanwhile) {

@@ -6,6 +6,7 @@
 
 #include "runtime/binding.h"
 #include "runtime/early_halos.h"
+#include "runtime/put_off_trips.h"
 #include "runtime/replay.h"
 #include "runtime/stages.h"
 
@@ -42,6 +43,7 @@ class Sweeper {
   const plan::Sweep& sweep_;
   Stages stages_;
   Replay replay_{worker_, sweep_};
+  PutOffTrips put_off_{worker_, sweep_, stages_};
   EarlyHalos early_halos_{worker_, sweep_};
   std::vector<plan::ArrayId> names_;  // Of the operands, then of the anchor.
   std::vector<Instance*> arrays_;

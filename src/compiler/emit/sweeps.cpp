@@ -97,7 +97,8 @@ plan::Sweep write_sweep(Writer& writer, const Sweep& sweep) {
                   .sharing = sweep.sharing,
                   .ordered = sweep.ordered,
                   .replayed = {sweep.replayed.begin(), sweep.replayed.end()},
-                  .fleeting = {sweep.fleeting.begin(), sweep.fleeting.end()}};
+                  .fleeting = {sweep.fleeting.begin(), sweep.fleeting.end()},
+                  .may_be_put_off = sweep.may_be_put_off};
   if (std::holds_alternative<Lines>(sweep.tasks[0].work)) {
     const plan::KernelId first = writer.next_kernel();
     plan::Sweep again = out;

@@ -104,7 +104,7 @@ bool can_cut_into_bands(const Program& program, BandMember member) {
       return member.dimension == 0;
     return target_of(task) != nullptr;
   };
-  return sweep.sharing == Sharing::by_layout && sweep.replayed.empty() &&
+  return sweep.sharing == Sharing::by_layout && sweep.replayed.empty() && !sweep.may_be_put_off &&
          !listed_in(program, sweep.region) && std::ranges::all_of(sweep.tasks, can_cut);
 }
 

@@ -187,6 +187,7 @@ struct Sweep {
   std::vector<Task> tasks;               // By rising stages.
   std::vector<int> ordered;              // If it is shared `in_order`; as in plan::Sweep.
   std::set<ArrayId> replayed, fleeting;  // Likewise.
+  bool may_be_put_off = false;           // Likewise.
 };
 
 /// See plan/private_loop.h. The passes leave it as it is.

@@ -111,7 +111,8 @@ void plan_saves(ir::Program& program);
 
 /// Lets a sweep keep in cache the arrays that only pass between its stages, as `q` does in
 /// `q = f(u@north); u += q@south`. In a loop it may also leave its stores to its next run, which
-/// makes them again on its way. Expects ghosts to be sized.
+/// makes them again on its way, or put several trips off and run them together. Expects ghosts to
+/// be sized.
 void plan_windows(ir::Program& program);
 
 /// Finds the arrays between Fourier transforms that need not be transposed back. It comes last,

@@ -1,4 +1,5 @@
-// Says which arrays a sweep need not store whole: see `replayed` and `fleeting` in plan/sweep.h.
+// Says which arrays a sweep need not store whole, or not at once: see `replayed`, `fleeting` and
+// `may_be_put_off` in plan/sweep.h.
 #include <algorithm>
 
 #include "compiler/ir/affine.h"
@@ -26,9 +27,28 @@ class Planner {
 
   bool has_layers() const {
     const int rank = sweep_.region.rank();
-    return (rank == 2 || rank == 3) && sweep_.sharing == Sharing::by_layout &&
-           std::ranges::all_of(sweep_.region.axes, &Axis::unit_stride) &&
-           std::ranges::none_of(sweep_.tasks, runs_alone);
+    return (rank == 2 || rank == 3) && is_plain();
+  }
+
+  /// `rest` has the effects of what surely runs beside it in its loop.
+  bool may_be_put_off(const Effects& rest) {
+    const auto stays_here = [&](const Expr* element) {
+      const Array& array = program_.arrays[array_of(*element)];
+      return is_unshifted(*element) && array.is_swappable() && !array.may_be_sparse &&
+             !array.info.has_near_shifts() && array.far_shifts.empty() &&
+             !rest.arrays.written.contains(array_of(*element));
+    };
+    const auto only_stores = [&](const Task& task) {
+      const auto* store = std::get_if<Store>(&task.work);
+      const Effects effects = of_kernel(task);
+      return store != nullptr && stays_here(&store->target) &&
+             !rest.arrays.has(array_of(store->target)) &&
+             std::ranges::all_of(elements_read(task), stays_here) && !effects.can_fail &&
+             !effects.may_do_harm();
+    };
+    return is_plain() && sweep_.fleeting.empty() &&
+           std::ranges::count(sweep_.skews, plan::Skew{}) == std::ssize(sweep_.skews) &&
+           std::ranges::all_of(sweep_.tasks, only_stores);
   }
 
   void find_fleeting(const ArraySet& live) {
@@ -71,6 +91,12 @@ class Planner {
   }
 
  private:
+  bool is_plain() const {
+    return sweep_.sharing == Sharing::by_layout &&
+           std::ranges::all_of(sweep_.region.axes, &Axis::unit_stride) &&
+           std::ranges::none_of(sweep_.tasks, runs_alone);
+  }
+
   /// One stage stores it, at its own index, and all reads are at short constant shifts.
   bool suits_window(ArrayId id) const {
     const Array& array = program_.arrays[id];
@@ -165,12 +191,15 @@ void plan_replays(const Program& program, Statement& loop) {
   add_usual(loop.as<Repeat>()->body, usual);
   for (Statement* statement : usual) {
     auto* sweep = statement->as<Sweep>();
-    if (sweep == nullptr || !Planner(program, *sweep).has_layers()) continue;
+    if (sweep == nullptr) continue;
     Effects rest;
     for (const Statement* other : usual)
       if (other != statement && !other->as<StartHalo>() && !other->as<Iteration>())
         rest.merge(analysis.of(*other));
-    Planner(program, *sweep).find_replayed(rest, analysis.of(loop));
+    Planner planner(program, *sweep);
+    sweep->may_be_put_off = planner.may_be_put_off(rest);
+    if (!sweep->may_be_put_off && planner.has_layers())
+      planner.find_replayed(rest, analysis.of(loop));
   }
 }
 

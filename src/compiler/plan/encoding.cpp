@@ -60,7 +60,7 @@ TESSEL_MEMBERS(Search::Table, operand, look_ups)
 TESSEL_MEMBERS(Search, tables, kernels, masked_stages, has_harmful_steps)
 TESSEL_MEMBERS(Band, dimension, steps_left, shrunk)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, sharing, operands, columns, stages, can_fail, listed,
-               ordered, search, replayed, fleeting, band)
+               ordered, search, replayed, fleeting, band, may_be_put_off)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
                span, is_queried, size_origins, keeps_zero_signs, is_temporary, far_shifts, watch,
                stays_transposed)

@@ -262,6 +262,9 @@ struct Sweep {
   /// These only pass between its stages, so it may keep just a window of each (runtime/windows.h).
   std::vector<ArrayId> fleeting;
   std::optional<Band> band;
+  /// Its kernels only store, read at their own index and cannot fail, and the rest of its loop
+  /// seldom needs its arrays. So several of its runs may be made at once (runtime/put_off_trips.h).
+  bool may_be_put_off = false;
 };
 
 }  // namespace tessel::plan
