@@ -52,7 +52,11 @@ void Clients::tell(Event event) {
   broadcast(event);
   const auto keep = [&](std::deque<Event>& events) {
     events.push_back(event);
-    if (events.size() > kMostKept) events.pop_front();
+    if (events.size() <= kMostKept) return;
+    // Each of thousands of machines may bring a notice, which must not push out a failure.
+    const auto notice = std::ranges::find(events, Event::Kind::notice, &Event::kind);
+    const bool is_an_earlier_one = notice < events.end() - 1;
+    events.erase(is_an_earlier_one ? notice : events.begin());
   };
   if (empty()) keep(untold_);
   for (const auto& [client, silence] : silences_) keep(told_[client].events);

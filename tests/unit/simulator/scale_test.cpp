@@ -265,6 +265,19 @@ TEST(Scale, AFrozenFollowerIsSoonGivenUpHoweverLongTheStartHasTaken) {
   EXPECT_LT(patience.silence_of_a_follower(), 9 * protocol::ticks::second);
 }
 
+TEST(Scale, TheLossOfTheCoordinatorIsToldAlthoughEachMachineHasANoticeToo) {
+  Rehearsal job(250, 2);
+  ASSERT_TRUE(job.await(Kind::saved));
+  for (Cluster::Host& host : job.cluster.hosts)
+    host.node->machine.add_caveat(host.node->peer() + " has a caveat");
+  job.cluster.client->freeze();
+  job.kill(job.coordinator());
+  job.run_for(1s);
+  job.cluster.client->thaw();
+  job.run_for(5s);
+  EXPECT_EQ(job.cluster.events[Kind::failed], 1);
+}
+
 /// The bytes of all messages, from a start through the loss of the coordinator.
 std::size_t bytes_to_start_and_recover(int machines) {
   Clock clock(1);
