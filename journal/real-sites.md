@@ -22,4 +22,5 @@ An `Exchange` whose channel does not fit says so by an empty message, and then w
 | `PrivateData=nodes` | Slurm 22.05 then tells threads from cores in no way that we found: not `scontrol -d show job`, `squeue`, nor a step with `--threads-per-core=1` (without `task/affinity`). If this machine was given more CPUs than it has cores, they are threads. That is a guess about the others, so the job says so |
 | A missing RDMA device | Each node tries UCX in a child before it joins. A mistake thrown by the worker was simpler, but a port that failed later would then end the job, where a spare should take over |
 
-`tessel.sbatch` still greps `status --json` and `job.json`. A compute node need not have `jq` or Python, so the cure is a new option of `status`, which was not built.
+`tessel.sbatch` used to grep `status --json` and `job.json`, since a compute node need not have `jq` or Python. The plain status lacks the saves within an iteration, so `status` got `--field`.
+A job of an older build is answered for by that build, which lacks the option. So the new one asks it for JSON, and picks the fields.

@@ -117,7 +117,50 @@ The runs went new, old, new, where the old build is 20388423, and the new one al
 
 **What it showed besides:** each run named 6 to 9 stragglers in 85 s, and swapped two or three. The named had round trips of 10 to 35 ms. A node that shares its only core with a yielding worker and its tunnels may well be that slow, so we cannot say whether those were false.
 
-An independent check found that **a frozen usher delays a start of 44 machines by 20 to 27 s:** its guests wait 5 s, and the coordinator waits four times as long as the first arrivals took. The answers are right. That is not mended.
+An independent check found that **a frozen usher delays a start of 44 machines by 20 to 27 s:** its guests wait 5 s, and the coordinator waits four times as long as the first arrivals took. The answers are right. [The fourth round](#the-fourth-round-keep-the-ushers) mended that.
 
 That last form was then run once at 1/128, at a load of about 50: **250 machines started in 129 s,** where patience alone had taken 47. So it did not collapse, but the ushers gained nothing there. The keeper spent 3.3 ms on each machine,
 so the guests seem to have waited out their minute and then called by themselves; we did not find out why. At 1/32, starts took 1.4 and 2.2 s, against 3.4 before patience and ushers, but half of the work was done before the coordinator was held.
+
+## The fourth round: keep the ushers?
+**Why they gained nothing on a slow coordinator.** A follower whose message has gone unacknowledged for 5 s avoids its relay and calls directly. Only the coordinator's next heartbeat acknowledges it, and that was late.
+So each guest shook hands after all, and the bundles came on top. Our earlier guess, that guests waited out their minute, was wrong. A follower now bears that delay as long as it bears the coordinator's silence.
+
+| 250 machines at 1/128 of a core; one run each, on 6 cores | Seconds | The coordinator's ms a machine | The keeper's |
+|---|--:|--:|--:|
+| Ushers as they were | 123.5 | 4.0 | 3.7 |
+| No ushers | 48.3 | 1.4 | 1.6 |
+| Ushers, with only that change | 15.7 | 0.7 | 0.5 |
+
+So they stay. The script catches the coordinator only after some 0.25 ms a machine, which would add 8 s to each row.
+
+**A frozen machine** was worse than reported, and mostly not the ushers' fault. The simulator froze one at 25 moments of a start. The table has the longest delays of the first save, in seconds.
+
+| Frozen | 44 nodes: before, after | 122 nodes: before, after |
+|---|---|---|
+| An usher | 26, 5 | 41, 6.5 |
+| Another machine | 16, 5 | 46, 6.5 |
+| The coordinator | 26, 12 | 62, **under 50** |
+
+| Cause | Change |
+|---|---|
+| A new job waited 15 to 60 s for every spare | 2 s, if it has its working machines and at most one node in 17 is missing. A smaller job needs each vote, and still waits |
+| Guests bore a silent usher for 5 s, and so did the coordinator | 2 s |
+| The coordinator bore a follower as long as followers bear it: 40 s and more | 5 s beyond the gap between heartbeats, which is now at most 3.5 s |
+
+**A frozen coordinator of over 100 nodes is still borne for 40 s, and as long again as the start has taken.** Nothing tells it from a busy one. We tried a base of 5 s for 20, which cut that delay to 18 s.
+But at 1/512 of a core the start then collapsed twice in two runs. In the one that we traced, seating the machines kept the coordinator silent for over 15 s, its followers left, and all called the keeper. With 20 s one run started in 22 s, caught late.
+A collapse seemed worse than a wait that needs one particular machine to freeze. So it is still not shown that no load makes a start collapse.
+
+| On a quiet host of 32 cores, in turn | Before | After | Target |
+|---|---|---|--:|
+| 2,000 machines start, s | 8.3, 11.3, 5.7 | 7.6, 7.8, 7.7, 6.6, 5.6, 6.1 | 8 |
+| 250 at 1/32, s | 2.9, 1.6, 0.9; caught later | 3.3, 2.8, 3.3 | 20 |
+| 250 at 1/128, s | | 12.6, 14.7, 15.2 | |
+| The coordinator's ms for each of the 2,000 | 2.6, 2.2, 1.3 | 1.5 to 2.3 | 1.2 |
+
+**The last row is too high by an unknown amount.** The script looked for the coordinator's process first and read its time afterwards, seconds later. It now reads first, and runs the job at a low priority.
+At 400 machines on a busy host, that took a start from 1.32 ms to 0.42, and a takeover from 1.23 to 0.33 (target 0.7). The 2,000 were not run again, and their takeover was not reached within the minute that we gave each run.
+
+**A lost event.** In those runs of 400, the job resumed after its coordinator's loss without a `failed` event. A successor keeps 200 events for its client, and each node that joins may bring a notice about its scratch. Notices now give way first.
+The simulator shows that loss and its cure; the real run was not repeated to its end.
