@@ -82,7 +82,7 @@ class Term(NamedTuple):
 
 def with_saves(iteration_s: float, save_s: float) -> float:
     """An iteration, if a disk needs `save_s` for a save: journal/the-disk.md. At the end of a pass only the model is saved."""
-    trips, share_at_the_end = 200, 57 / 133
+    trips, share_at_the_end = 200, 54.7 / 130.5
 
     def held_s(*intervals: int) -> float:
         """If these follow one another throughout a pass."""

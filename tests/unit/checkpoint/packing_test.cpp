@@ -97,6 +97,61 @@ TEST(Packing, PrefixCodesSurviveAnyWordAmongTheirs) {
   }
 }
 
+/// The words of the stored blocks: doubles of any sign, doubles that wander, and differences.
+std::vector<std::uint64_t> stored_words() {
+  std::mt19937_64 random(1);
+  std::vector<std::uint64_t> words;
+  for (int i = 0; i < 128; ++i) {
+    const std::uint64_t sign = i < 64 ? i % 2 : i / 11 % 2;
+    const std::uint64_t exponent =
+        i % 64 == 20 ? 700 : 1000 + i % 64 / 16 - std::countr_zero(random());
+    words.push_back(sign << 63 | exponent << 52 | random() >> 12);
+  }
+  for (int i = 0; i < 64; ++i) {
+    const int width = i % 16 == 0 ? 57 : i == 5 ? 64 : i == 6 ? 50 : i == 7 ? 20 : 3 + i % 7;
+    words.push_back(i == 32 ? -(random() >> 8) : random() >> (64 - width));
+  }
+  return words;
+}
+
+TEST(Packing, BlocksThatRelease040StoredCanBeRead) {
+  const std::string digits =
+      // A window.
+      "eb838f310225b92e62ee5c9357801d56c0c136992b2dec946e1214bf914fd830d1b148e4c035e8297a0c634b67d8"
+      "1be6f8df45e757c0cf8b3341a566c52217ffd3d670af6a540eda3cfcfc36e415ac51b4b65b1cf9c1ddfb3bc1ccee"
+      "300024e6d474f0c926a08fcf314f13db62791c1bb17e8aa55119605d6a7b6b38632cc747b68eaa0d17c2b95f2613"
+      "c4a04e2c468db9af80110afbffed35734af669c14088a40727e4631c352a7eeb13111c23e853e8324f9c9a0b651b"
+      "28c5ccd44c8a40bdb9581f114e7108f52ddca852916538bbbc36e613309f05d048030d1255fc7239a0e6dc3b90fa"
+      "96ee225b755d4ac90812a373f9c0eb116d5a21b82688d88f8a25a2427953a70d88947e90ec8a14102bc89e0a42d4"
+      "dc721a3d1c9bf48d411c8737ac5f4be3936c6f0839482294e3e7d4ef938b78ff59c242931a895de2a5138d8d992a"
+      "a96bf983ba021b744a20918b575a979efcbd0fea14651c362cf3295119c5baf382a3df70982e20a125df57ed16e9"
+      "b797bc7bd5f87c7d1cd766a635f84740a296644958e5d1944709e697a1bb58469e813ce526f6063a0a0bb31bcfb3"
+      "c23d8c873f1e122afddd2d0aa5fc30fa66449f833b8832c13f9a140b1e5071b1ae7cab8c7575ffbc0279"
+      // Steps.
+      "f7ff9a7d63a5ae3a747a17d6a2cc3ce44750f2c4e3b3f93818a89bb5b35cf68504334656766868ff418ff295c8dc"
+      "87b2fd8b13e50c4587e340be249dc7565a61db78a74e3f1e1c20ceda7dd9d0b73f91bb9c2f98a3bf35c3f0161e5c"
+      "9f53b2d329bf1258b516ca505623279b73dce5df2248dc7a4a8ef87e393eb0eafdd30560b0a9a2cfb9c609eaa692"
+      "38100555537ff10fb79e9f47ed16b2b7fc488e7ab63a7d3fb408f50c3576e8750fac40fbbf0f7f04b27f5c40992a"
+      "350ed76916fdafd03e536d0bbfbc3c41788d0f05e003645a348c1ca7c505511cea883d2406cd45879e2073ec62d1"
+      "794a895e81f0653f3b5823644e352b87e3c817522ea06e0aa89b4e3b6b638a993f3d170ad05ba0126c69d37f65a5"
+      "adeadf5e4b7ce6ef11776eb427f986ef1a180df2e03cd959420c9c088c9aae852365ac480b3abb717c9d8204710a"
+      "e82c50afa2611d0b593efabb6e420e2997173f1f3853c06a0869a24a14022820bb913e336fd56bcc4b1fd17ede3c"
+      "88401803c9af9b72578da6bcf9e58a4962cdce7d27efcd946a4918854b3fd8a107cee57efba15f2c2467abb700c5"
+      "e128f423e8cb8e0dc70f1ff3c9507ff2ea643923e3911fdc62a186778c7e92dc719403"
+      // Graded numbers.
+      "f8ff052cba153592dbb922f581264d47df8428c8592ca90835d887e6a3fb67c228f8db1477831702205670050dda"
+      "a8b3e8e60fb70fee97e6d1e55006020cd212a1ca4d595b1bce1583a726b18820a195b39140ee802275832d7282d7"
+      "1278c8039cfa47617dea45ee644177a484b519";
+  std::vector<std::byte> stored;
+  for (std::size_t at = 0; at < digits.size(); at += 2)
+    stored.push_back(std::byte(std::stoi(digits.substr(at, 2), nullptr, 16)));
+  std::vector<std::uint64_t> words(stored_words().size());
+  std::span<const std::byte> rest = stored;
+  EXPECT_TRUE(packing::unpack(rest, std::as_writable_bytes(std::span(words))));
+  EXPECT_TRUE(rest.empty());
+  EXPECT_EQ(words, stored_words());
+}
+
 TEST(Packing, EveryBitSurvives) {
   std::mt19937_64 random(1);
   const double odd[] = {0.0, -0.0, INFINITY, -INFINITY, NAN, -NAN, 5e-324, 1.7e308};
