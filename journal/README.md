@@ -42,6 +42,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Windows and replays](replay.md) | A temporary between stages stays in a ring of planes (0.41 to 0.72), and a trip may leave its stores to the next (0.95 on `grid`) |
 | [One loop for a pipeline's stages](fused-stages.md) | 0.94 on one process, which still loses to MPI, and nothing at 32 |
 | [A copy of the matrix that holds its weights](weighted-copies.md) | A steady `w` in `A * w * u` no longer travels; the textbook form still misses its target |
+| [The textbook's three passes, and one process](the-textbooks-three-passes.md) | They run at the speed of memory, and no other order gained over 4% in a model. Both still miss their targets |
 | [Window sums](window-sums.md) | A short sum over a window is written out as a stencil |
 | [A loop IR](loop-ir.md) | Loops are optimised as instructions, where they had been pasted together as strings |
 | [Remembered rows, and four cliffs](remembered-rows.md) | Long calls that ignore an index, loops over rows, ragged rows, and look-ups in large tables |

@@ -124,8 +124,31 @@ Depth 4 moves half the bytes of depth 1, and is hardly faster. Our reading is th
 Of ten bugs that were planted, six were caught at once, and the others after three cases were added and the depth was really set.
 A reader then found that a dry trip could outlive its [weighted matrix](weighted-copies.md), if another product met a NaN. The first test of that passed without the cure, which showed the next point.
 
+## The clock chose badly
+It compared six trips at the rival depth with the six before. Reading it for [another reason](the-textbooks-three-passes.md), we found three faults:
+- A trial could end on a dry trip, whose replay then fell outside it. So the deeper replay always looked better than it was.
+- One save or histogram in either period decided the trial.
+- On one process, where depth 2 takes 1.45 times as long, two whole trials cost 5% of a job of 100 iterations.
+
+Now only whole cycles are timed, a period counts by its median cycle, and a trial whose first cycle loses by a quarter ends there.
+We compared the rules on a made-up clock, with the saves, histograms and noise of `grid`, and a dry trip costing 0.85 of a plain one. The figures are the time over that of the best fixed depth, as means of 400 seeds of 8,000 trips.
+
+| Depths 2 and 3 take, of depth 1 | 0.95, 1.01 | 0.97, 1.00 | 1.05, 1.12 | 1.28, 1.40 | 1.45, 1.60 |
+|---|--:|--:|--:|--:|--:|
+| Before | 1.027 | 1.015 | 1.065 | 1.161 | 1.129 |
+| Whole cycles, and an early end | 1.016 | 1.012 | 1.024 | 1.020 | 1.012 |
+| **And medians** | 1.005 | 1.006 | 1.006 | 1.006 | 1.005 |
+
+**Those are a simulation's, and have one worker.** The only real gain that was measured is 2% on one process. At 32, with saves, the first two rules ran twice each on a disturbed host: 9.5 and 8.7 s before, and 7.8 and 8.6 after, where fixed depths took 7.4 to 10.4.
+The workers agreed less under the second (22 and 24 of 32, for 29 and 32), and it stayed longer at depth 1: the bias had hurried them to what is the better depth on that machine. That is why we added the medians, which were not timed at 32.
+Workers that once disagree also try at different trips from then on. Nothing brings them back into step; a vote in the trip's round would.
+
+## A matrix that is first used in the loop
+Its `Prepare` stands in the loop too, and made every dry trip catch up at once. Now a dry trip passes one that has nothing to do. With depth 2 forced on such a loop, on one busy Zen 5 core, 30 iterations took 1.18 s for 1.58, of which 0.71 had been catching up.
+The example and the textbook's form use their matrix before their loops, and gain nothing.
+
 ## For the next owner
-1. If a matrix is first used inside the loop, its `Prepare` stands there too, and makes every trip catch up. Such a loop gains nothing by replays. `Replay::can_lag_past` should pass a `Prepare` that has nothing to do.
+1. Workers choose their depths apart, and may disagree (above).
 2. This machine has no more to give by replays. Try one with fewer bytes for each operation before deepening them; if depth 3 loses there too, delete it.
 3. Workers wait for 23% of `grid`, set-up included, and the histogram takes about 3%. Other prices in the layout do not help.
 4. Windows need a rank of 2 or 3.

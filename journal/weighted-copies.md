@@ -43,7 +43,7 @@ It moves 79 bytes a cell with its three readings of the matrix, for the rival's 
 | Keep two copies of `p`, written past the cache, for the same end | 75 |
 | Store `p` only in the last pass, and compute it for the first product only under the nonzeros. They touch 14% of the cells, but 41% of the cache lines and 54% of their pairs | 70 to 72 |
 
-The last also needs the search for NaNs moved to another pass, and loses where nonzeros are many. It is the only one that could reach 0.95.
+The last also needs the search for NaNs moved to another pass, and loses where nonzeros are many. It is the only one that could reach 0.95. [A model](the-textbooks-three-passes.md) has since shown that it does not.
 
 ## For the next owner
 The first factor must be an array as it stands. `A * u * w`, with the steady factor last, cannot be helped without changing bits.
