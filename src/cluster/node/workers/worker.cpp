@@ -46,9 +46,15 @@ void linger(transport::Endpoint& endpoint, Board::Vitals& vitals,
 
 /// A thread that was left running, such as a member's, may still use what belongs to the epoch.
 bool has_other_threads() {
+#ifdef __SANITIZE_THREAD__
+  constexpr std::size_t kOwnThreads = 3;  // It adds one at a fork, and one with our second thread.
+#else
+  constexpr std::size_t kOwnThreads = 1;
+#endif
   // One that has been joined is listed for a moment longer.
   for (int look = 0; look < 100; ++look) {
-    if (paths_in("/proc/self/task").size() == 1) return false;
+    const std::size_t listed = paths_in("/proc/self/task").size();
+    if (listed > 0 && listed <= kOwnThreads) return false;
     std::this_thread::sleep_for(1ms);
   }
   return true;
