@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from support import events_in, wait_until
+from support import SANITIZED, events_in, wait_until
 
 from .test_each import SAVED, write
 from .test_members_trips import visits
@@ -102,6 +102,7 @@ UNDERRATED = """param work = 1000000
     print sum(u)"""
 
 
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer's kernels take minutes over these trips")
 @pytest.mark.parametrize("kept, is_saved", [(2000, True), (10**7, False)], ids=["little is live", "a large history"])
 def test_a_loop_whose_work_is_underrated(tessel, kept, is_saved):
     tessel("run", tessel.write(UNDERRATED.replace("KEPT", str(kept))), "-n", 2, "--save-period", 1, *SAVED)

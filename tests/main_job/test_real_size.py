@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from support import ROOT, TESSEL, events_in
+from support import ROOT, SANITIZED, TESSEL, events_in
 
 sys.path.append(str(ROOT / "bench" / "real_size"))
 from rays import Survey, mistakes
@@ -28,6 +28,7 @@ def test_the_check_notices_a_lost_nonzero_and_a_drift():
     assert mistakes(right.replace("1e-14", "1e-4"), sums)
 
 
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer's kernels take minutes over these trips")
 def test_work_imbalance_shows_that_one_process_does_all_the_work(tessel):
     program = """
     fn chaos(trips: int) -> f64 { var x = 0.3; for k in 0..trips { x = 3.9 * x * (1 - x) }; return x }

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from support import events_in
+from support import SANITIZED, events_in
 
 MORE = int(os.environ.get("TESSEL_MORE_SEEDS", "1"))
 LOW = {"TESSEL_LOW_THRESHOLDS": "1"}
@@ -130,7 +130,8 @@ def test_the_workers_of_one_machine_send_nothing_of_a_table(tessel):
     printed = tessel(*command, "-n", 4, "--events", "events").stdout
     assert events_in(tessel.directory / "events", "finished")[-1]["sent_bytes"] < 20_000
     assert printed == tessel(*command, "-n", 1).stdout
-    assert printed == tessel(*command, "-n", 4, prefix=["prlimit", "--as=4000000000"]).stdout
+    if not SANITIZED:  # A sanitizer cannot start under the limit.
+        assert printed == tessel(*command, "-n", 4, prefix=["prlimit", "--as=4000000000"]).stdout
 
 
 def test_a_machine_receives_each_element_once_however_many_workers_it_has(tessel):

@@ -1,5 +1,7 @@
 """Where `--trap-nan` looks, and what it lets pass."""
 
+import os
+
 import pytest
 
 HEAD = """region R = [0..6]
@@ -117,6 +119,8 @@ def test_so_is_one_under_a_mask(tessel, statement):
     pytest.param("where log(w[i] + w[j]) > 0 and i == j] B = 1", "NaN at index (7, 7)",
                  marks=pytest.mark.xfail(strict=True, reason="journal/bugs/trap_nan_reads_a_block_outside_its_guard.md"))])
 def test_more_vast_stores(tessel, statement, words):
+    if "where" not in statement and os.environ.get("TESSEL_SANITIZED") == "thread":
+        pytest.skip("`B` takes 8 TB of addresses, which this sanitizer does not leave")
     program = tessel.write(f"""region R = [0..1_000_000]; var A, B: [R, R] f64; var w: [R] f64 = 1; w[7] = -1
         var C: [0..10, 0..10] f64 = 1
         [i in R] A[i, i] = 2

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import events_in
+from support import SANITIZED, events_in
 
 
 def test_a_loop_over_rows_moves_each_row_at_most_a_few_times(tessel):
@@ -48,4 +48,4 @@ var pick, found: [S] int
 [s in S] found = traces[s + 1, pick[s]]
 print sum(found)""")
     assert tessel("run", program, "-n", 1, "--events", "events").stdout == "5999\n"
-    assert events_in(tessel.directory / "events", "finished")[-1]["peak_memory_bytes"] < 1.5 * 6000 * 6000 * 4
+    assert SANITIZED or events_in(tessel.directory / "events", "finished")[-1]["peak_memory_bytes"] < 1.5 * 6000 * 6000 * 4

@@ -100,6 +100,8 @@ class Tessel:
 
     def start(self, *arguments, env=None, prefix=()):
         """`prefix` goes before the command, such as ["ip", "netns", "exec", "a"]."""
+        if SANITIZED and "strace" in prefix:  # The search for leaks must trace the process itself.
+            env = (env or {}) | {"LSAN_OPTIONS": "detect_leaks=0"}
         return self.start_other(*prefix, TESSEL, *arguments, env=env)
 
     def start_other(self, *words, env=None):
