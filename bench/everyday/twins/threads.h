@@ -11,6 +11,8 @@ Twins survey_twins();
 Twins running_twins();
 Twins earthquake_twins();
 Twins science_twins();
+Twins geophysics_twins();
+Twins fit_and_flow_twins();
 
 /// The value of `name=VALUE` on the command line.
 long param(const std::string& name, long otherwise);
