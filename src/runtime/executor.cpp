@@ -65,7 +65,10 @@ void Executor::run(Meter& meter) try {
     const bool timed = meter.times(step);
     if (timed) meter.start_step();
     if (std::holds_alternative<plan::Sweep>(worker_.plan.steps[step].action))
-      meter.subnormals().run(step, [this] { take_step(); });
+      meter.subnormals().run(step, [&] {
+        take_step();
+        return !kept_[step].sweeper || !kept_[step].sweeper->has_put_off_trips();
+      });
     else
       take_step();
     if (timed) meter.end_step(step);

@@ -55,7 +55,14 @@ void PutOffTrips::add(const Binding& binding) {
   Buffer& copy = frames_[waiting_++];
   copy.reserve(frame.size());
   std::memcpy(copy.data(), frame.data(), frame.size());
-  if (waiting_ >= enough_) run();
+  // A step that needs the arrays at regular trips finds them ready, so a profile does not blame it.
+  ++undisturbed_;
+  if (waiting_ >= enough_ || undisturbed_ == period_) run();
+}
+
+void PutOffTrips::catch_up() {
+  period_ = std::exchange(undisturbed_, 0);
+  run();
 }
 
 void PutOffTrips::run() {

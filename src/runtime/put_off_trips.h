@@ -21,9 +21,13 @@ class PutOffTrips {
   bool suit(const Binding& binding, std::span<Instance* const> arrays) const;
   /// Puts this trip off, and runs them all if they are now enough.
   void add(const Binding& binding);
-  void run();
+  /// Runs those that are waiting.
+  void catch_up();
+  bool are_waiting() const { return waiting_ > 0; }
 
  private:
+  void run();
+
   struct Kernel {
     kernel::BlockKernel run;
     std::optional<plan::Slot> when;  // Of its stage.
@@ -36,6 +40,8 @@ class PutOffTrips {
   const Binding* binding_ = nullptr;
   std::vector<Buffer> frames_;  // The oldest first.
   std::size_t waiting_ = 0, enough_ = 2;
+  /// The trips since it last had to catch up, and those between that and the time before.
+  std::size_t undisturbed_ = 0, period_ = 0;
   std::deque<Memo> memos_;  // By thread, then trip.
 };
 

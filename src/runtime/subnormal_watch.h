@@ -15,14 +15,18 @@ class SubnormalWatch {
  public:
   explicit SubnormalWatch(const plan::Plan& plan) { calls_.items.resize(plan.steps.size()); }
 
+  /// `step` returns whether it did its work, and did not put it off.
   template <class Step>
   void run(plan::StepId id, Step step) {
     constexpr std::int64_t kPeriod = 61;  // A prime, so that it is out of step with the program.
     const std::int64_t call = ++calls_[id];
-    if (call > kPeriod && call % kPeriod != 0) return step();
+    if (call > kPeriod && call % kPeriod != 0) {
+      step();
+      return;
+    }
     has_met_subnormal();
     const auto start = std::chrono::steady_clock::now();
-    step();
+    if (!step()) return;
     const bool has_met = has_met_subnormal();
     const std::chrono::duration<double> time =
         (std::chrono::steady_clock::now() - start) * (call > kPeriod ? kPeriod : 1);

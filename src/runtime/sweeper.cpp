@@ -39,7 +39,7 @@ void Sweeper::run(const std::function<void()>& meanwhile) {
       replay_.lag(binding, arrays_);
       return put_off_.add(binding);
     }
-    put_off_.run();
+    put_off_.catch_up();
     Stages::AfterBlock send;
     if (meanwhile && !binding.tables().is_searching() && early_halos_.begin(binding, arrays_))
       send = [&](const Binding::Share& share, std::int64_t blocks) {
@@ -54,7 +54,7 @@ void Sweeper::run(const std::function<void()>& meanwhile) {
 
 void Sweeper::catch_up() {
   replay_.catch_up(std::bind_front(&Stages::replay, &stages_));
-  put_off_.run();
+  put_off_.catch_up();
 }
 
 void Sweeper::run_instead(const std::function<void(const Binding&)>& work,

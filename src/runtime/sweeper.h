@@ -29,6 +29,7 @@ class Sweeper {
   const Replay& replay() const { return replay_; }
   /// Makes the stores that `run` has left for its next time. Collective.
   void catch_up();
+  bool has_put_off_trips() const { return put_off_.are_waiting(); }
 
  private:
   void find_arrays();

@@ -95,6 +95,17 @@ def test_running_moments_of_a_large_array_are_numpys(tessel):
     assert np.allclose(np.load(tessel.directory / "results/spread.npy"), taken.var(axis=1), rtol=1e-12)
 
 
+def test_each_trip_remembers_its_own_rows(tessel):
+    path = tessel.write("""
+        region Grid = [0..300, 0..300]
+        var x: dense [Grid] f64 = 1
+        iterate k in 0..20 { [(i, j) in Grid] x = 0.5 * x * x + cos(0.01 * j * k) / (2 + i) }
+        output x""")
+    assert MARK in tessel("explain", path).stdout
+    assert "->recall<" in tessel("explain", path, "--kernels").stdout
+    assert outcome(tessel, path, "-n", 1) == outcome(tessel, path, "-n", 1, "--no-fusion")
+
+
 @pytest.mark.parametrize("statement", ["[c in Cells] x += 1000 div (c + 30 - k)", "x += 1; print sum(x)", "x += x@1"])
 def test_a_trip_that_can_fail_or_is_needed_is_not_put_off(tessel, statement):
     path = tessel.write(f"region Cells = [0..200000]\nvar x: dense [Cells] int border 0\niterate k in 0..40 {{ {statement} }}\nprint sum(x)")
