@@ -59,7 +59,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [A quick edit](quick-edit.md) | Kernels are built once each, and cached in units |
 | [A tree of loops](a-tree-of-loops.md) | How scans, lines, look-ups and recurrences could fuse. *A design; later entries say what was built* |
 | [One loop over bands](bands.md) | Scans, lines and stores share an outer loop, and temporaries shrink to a band. Short rows and scans get whole vectors |
-| [Keys and members in the loop](keys-and-members-in-the-loop.md) | Reductions along the same lines share a kernel, and a step by key joins its producer. Small trips were slow for their messages |
+| [Keys and members in the loop](keys-and-members-in-the-loop.md) | Reductions along the same lines share a kernel, and a step by key joins its producer. Small trips were slow for their messages. Counts travel in 32 bits |
 
 ## Reductions
 | Entry | Outcome |
@@ -69,7 +69,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Reductions in the loop](reductions-in-the-loop.md) | A user's reduction is compiled into the loop that feeds it |
 | [Reductions inside reductions](reductions-inside-reductions.md) | Short lines go side by side; nested and neighbouring reductions share a pass; one table for many keys |
 | [Users' reductions in four forms](four-forms.md) | Whole, by rows, by columns and by key, each timed against MPI |
-| [Kept states](kept-states.md) | A reduction's state is a record that the checker makes; 1.1 to 4.3 times a twin, against a target of 1.2. Also `gradient_test` |
+| [Kept states](kept-states.md) | A reduction's state is a record that the checker makes; 0.5 to 2.4 times a twin, against a target of 1.2. Trips that are put off spare the traffic. Also `gradient_test` |
 | [Laws by default](laws-by-default.md) | Made-up elements raise a suspicion, and the job's own decide; what planted faults showed |
 
 ## Sparse arrays

@@ -69,6 +69,47 @@ A long run of one key still goes into lanes, which decides bits. So the scalar l
 - Consecutive keys were first tried row by row inside the ordinary loop. Rows of three then took 1.6 times as long as before, so they have a loop nest of their own.
 - Without the old matcher, two row sums of a dense input made it an operator, eight times slower. One alone had always done so.
 
+## Tallies, and tables that turn crowded
+**The problem.** The large `page_visits` had [gone from 2.9 to 4.1 times its twin](programs-after-one-sweep.md). A tile has 2.5 elements for each key, so its table was not crowded: each element asked whether its state was set up, and counted in 64 bits.
+Four fifths of the time was at that one increment. A model of the loop gave these nanoseconds an element, on a Zen 5:
+
+| | 64 bits, asking | The same, prefetched | 64 bits | 32 bits | 16 bits | 8 bits |
+|---|--:|--:|--:|--:|--:|--:|
+| 1,500,000 random keys | 1.71 | 2.05 | 0.91 | 0.61 | 0.67 | 0.51 |
+
+So the question cost more than the width, and prefetching, the first guess, lost. Which instruction of the scalar loop had made it worse than the columns was not found.
+
+- **A table turns crowded** once its first blocks have touched three quarters of its 32 parts. Sorted keys never do. A lower fixed threshold would have made them set up and scan a table of which they use an eighth; remembering the last trip would not help a count that runs once.
+- **Counts are cut, sent and combined as tallies** of 32 bits, if the whole sweep has under 2^30 elements. That halves the bytes: 180 MB became 90 on four processes.
+- **An owner combines only the keys that its neighbours touched,** and copies the rest. `Combination` and `IndexSet`, 99 ms of a small `river_erosion`'s 1,370, left the profile's top.
+- **A window's `index` is a literal, and equal uses share their functions.** The kernel of `min_at` over 3 by 3 went from 135 to 85 ms. Literal divisors in `unflatten`, the first guess, gained nothing and were dropped.
+
+Milliseconds of whole commands on eight processes of a Zen 3, three runs in turn, sorted. Its host had other tenants, and the twins took two to three times as long as they had before.
+
+| | Twin | Before | After | After, without pigeonholes |
+|---|---|---|---|---|
+| `page_visits`, large | 443, 488, 622 | 1,013, 1,116, 1,188 | **401, 452, 646** | |
+| The same, later | 412, 433, 530 | 955, 1,004, 1,016 | **381, 430, 466** | |
+| `page_visits`, small | 289, 385, 585 | 421, 467, 815 | 387, 398, 481 | 404, 437, 488 |
+| `heat_budget`, small | 342, 435, 578 | 722, 783, 790 | 718, 734, 918 | 647, 693, 760 |
+| `shop_orders`, small | 94, 115, 183 | 220, 283, 326 | 262, 266, 274 | 290, 350, 354 |
+| `shop_orders`, large | 99, 100, 185 | 293, 420, 539 | 313, 343, 552 | |
+| `river_erosion`, small | | 1,503, 1,522, 1,636 | 1,290, 1,298, 1,302 | 1,269, 1,292, 1,402 |
+| `river_erosion`, large | | 1,349, 1,639, 1,797 | 1,425, 1,514, 1,577 | |
+| `receiver_functions`, small | | 1,074, 1,206, 1,243 | 1,079, 1,113, 1,370 | 994, 1,232, 1,361 |
+
+The last three rows' twin had been built for another processor, and did not run, so their answers were not checked there. All the others were right.
+A further round was spoilt by the host, with runs up to ten times apart. So, it seems, was a tiny `moment_tensors`, at 148 to 266 ms before and 232 to 525 after: its kernels take the same processor time in both builds.
+
+**`page_visits` went from 2.3 times its twin to 1.0, and the small `river_erosion` gained 15%. No other change is beyond the noise.**
+**The pigeonholes stay.** They seem to gain on `shop_orders`, whose messages are empty, and to lose on `heat_budget`. This host could not show that they gain nothing.
+
+What is left in these programs is not one cause:
+- In the small `heat_budget` and `river_erosion`, the `Deliver`s take over half of the time, and half of that is waiting. Each is an exchange among all workers, where the twin has a barrier.
+- `river_erosion` moves tuples of 16 bytes where its twin has a stencil, and a paged table takes two passes to find each state.
+- `shop_orders` makes twelve trips, so it mostly pays for numbering its rows and for fresh pages.
+- In `receiver_functions` the transforms and `abs` take three fifths, and the stack by key under a fifth.
+
 ## What stays in `lower/`, and why
 | File | Why a loop's members do not cover it |
 |---|---|

@@ -14,7 +14,7 @@
 | Summaries against MPI, 50,000 values a process: mean, worst | 1.29, 3.5 | **1.37, 4.0** | 1.05, 1.3 |
 | The same with 4,000,000 | 1.29, 3.2 | **1.20, 1.8** | 1.05, 1.3 |
 
-The studies were not run here for the first time: the work since was aimed at them, so 2.01 says nothing of programs that nobody has seen. **`page_visits` has become slower at its large size,** by about 1.4 times, and that is not mended.
+The studies were not run here for the first time: the work since was aimed at them, so 2.01 says nothing of programs that nobody has seen. **`page_visits` has become slower at its large size,** by about 1.4 times, which was [mended later](keys-and-members-in-the-loop.md#tallies-and-tables-that-turn-crowded).
 The spellings of the rays were not timed again.
 
 **Method.** An idle virtual machine with 32 processors of an AMD EPYC, of which `taskset` gave each run eight. Before is 29b6305a, which differs from 8190d298 only in how a node starts; after is 7f22e86a.
