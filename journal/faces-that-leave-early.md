@@ -22,6 +22,7 @@ We do not trust the row with noise, which is three iterations of one seed.
 The late 29% is each tile's last plane, which is its largest face, and the last eighth of its sides. Sixteen instalments should count about 75%, but we did not build them:
 the last sixteenth of a sweep is too short for the link to carry what would leave then, so the count would improve and the iteration would not.
 Sweeping the last plane first would hide it, but changes the order of a tile's reductions, and a pipeline's stages must run in order.
+It was left so at 0.4.0, since [the disks alone](the-large-save.md#the-second-round) then set the modelled command's pace.
 
 ## What it costs
 Where the network is loopback, a message is processor time and nothing overlaps. Seconds of solving at 32 processes, without checkpoints, on a quiet machine; four runs in turn, with equal bits:

@@ -58,6 +58,24 @@ A later search found no constants that meet both 1.06 and 1.4, and changed none.
 Shorter rows might reach 1.06, but would need timing on every sweep. **It is not worth it:** with every machine's work cut to 1.06 the replay gains 0.06 ms of 5.2, and at 1.00 only 0.12.
 Without the halo it gains 0.18, and without the rays' bytes 0.52. About 0.4 of those are the mean machine's four hops and bytes, which no layout changes. They would have to overlap the sweep.
 
+## What the saves would like
+The disks now set the pace, so the command follows the cells of the fullest machine, and hardly the iteration. A last search counted that too, and again changed nothing. The survey has 2,620,000 rays, as in the model.
+
+| Hedge; ballast for crowds, and for lines | Tile's work | With cheap cells | Nonzeros | Machine's bytes | Machine's cells | Iteration, ms | Command, s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| **1; 0.5, 120, as it is** | 1.101 | 1.26 | 4.9 | 1.45 | 1.103 | 5.37 | 64.3 |
+| 1; 0, 120 | 1.097 | 1.25 | 5.0 | 1.58 | 1.091 | 5.44 | 64.0 |
+| 1; 0, 0 | 1.141 | 1.39 | 5.7 | 2.14 | 1.081 | 5.96 | 64.7 |
+| 0; 0, 0 | 1.226 | 2.68 | 18.6 | 2.29 | 1.059 | 7.53 | 69.9 |
+| 1; 0.8, 100 | 1.106 | 1.25 | 4.9 | 1.43 | 1.108 | 5.40 | 64.6 |
+| 1; 1, 80 | 1.111 | 1.26 | 4.8 | 1.43 | 1.115 | 5.32 | 64.8 |
+| 1; 1.2, 120 | 1.120 | 1.25 | 4.6 | 1.51 | 1.117 | 5.40 | 65.0 |
+| 0.5; 0.8, 120 | 1.100 | 1.31 | 6.9 | 1.49 | 1.097 | 5.32 | 64.0 |
+| 0; 1.4, 120 | 1.104 | 2.40 | 16.4 | **1.33** | 1.100 | 5.37 | 64.2 |
+
+The rows with more ballast for crowds than 0.8, and the one with half the hedge, could have 5% of ballast, for 3%. Only the last meets 1.4, and it gives one tile 16 times the mean nonzeros, which is memory. Two more mixtures gave 1.44 and 1.50.
+**Both targets stay missed.** The fullest machine's mean tile already has 1.058, so 1.06 would leave nothing for whole planes.
+
 ## What is left
 - With 1.5 ms of noise on each node once a second, the model gave 6.4 to 6.5 ms before and after. The gain shows only when nodes are quiet.
 - Lodging more than the first cells does not pay. Fifteen cells from the station, a machine's rays hardly share a column, so as many bytes would travel the other way.

@@ -1,7 +1,7 @@
 # The large save: why the bound stands
 
 **Problem.** At 2,000 machines a save takes the fullest disk 185 ms, which holds an iteration of 5.3 ms to 7.4. A disk that was busy for all 50 iterations would allow 3.7. On `grid` saves are a fifth of the job.
-**No schedule does better than today's,** and the bytes were left as they are. This entry has the argument, and what the disk really does.
+No schedule of equal saves does better. This entry has the argument, what the disk really does, and [a later round](#the-second-round) that gained 6% all the same.
 
 ## No placing of whole saves helps
 Let save j be taken at iteration s(j). It must be stored before the job passes s(j-1) + 50, so the disk can work on it only between those two. Iterations from there to s(j+1) run beside an idle disk, and there are s(j+1) - s(j-1) - 50 of them.
@@ -46,6 +46,79 @@ The two that were kept gain about 3 and 5%, which is at the edge of the noise. P
 Not reduced. Each bit a cell is 0.75% of a save. The 5.5 bits on the tiles' faces need the neighbours' `m`, so a halo in each snapshot and each restore; the 5.2 under the rays need the operator in `tessel export`.
 Better codes for the rest would spare about 2 bits, and each is a format to read for ever. [The earlier table](the-floor-of-a-save.md#the-bytes) stands.
 
+## The second round
+The modelled command went from 68.0 s to FINAL, and **the target of 60 is missed.** The fullest machine writes 360 MB, for 372; the target was 250 and the floor is 295.
+
+| By itself, on the same counts | Modelled seconds |
+|---|--:|
+| Before | 68.0 |
+| Alternating intervals | 65.8 |
+| Prefix codes | 66.3 |
+| Both | 64.3 |
+
+Of that gain 0.1 s is none: the bytes are now counted in later saves, on throttled disks, which gives the old build 134.6 bits a cell for 134.9.
+
+### The disk rested after each small save
+The bound above is for equal saves. The one at the end of a pass needs 15 iterations of lead and had 25, so the disk stood for 10 in every 200.
+That lead cannot simply go to the next save. Two intervals in a row must come to 50, so with eight saves in 200 iterations every pair is exactly 50, and the only freedom is to alternate: 16, 34, ..., 16, 34.
+Now the disk never rests, a pass takes 7.42 saves' time, and **the speed of an iteration has dropped out of the command** until a save is shorter than 35 of them.
+
+We ran the real pacer on about 1,500 combinations of a pass's length, a save's length, staging, hindrance and the small save's share, and compared each with the old pacer's time:
+
+| | Best | Worst |
+|---|--:|--:|
+| Alternate in passes of any length, and drop the plans that a limit would overrule | 0.92 | 1.14 |
+| Keep those plans, and shorten the limit at every pass's end for the next pass's first save | 0.92 | 1.25 |
+| Both only if the pass is a multiple of 50 | 0.83 | 1.05 |
+| **And longer than 50** | 0.92 | 1.002 |
+
+An exact plan by dynamic programming would serve any length, but takes some 500,000 steps, while the workers may be waiting for the gate. It was not built.
+The first form never began to alternate: the small save's own limit lay 25 ahead, and forbade an interval of 16 after it.
+
+**Measured, it gains about 1%, where the model says 3.** `bench/whole_job/slow_disk.py` ran both at once, at a load of 40 to 450 on 32 cores. Its iterations were then slower than they should be, which leaves less rest to remove. Seconds:
+
+| | Even disks: before | After | One disk halves its speed: before | After |
+|---|---|---|---|---|
+| As it is | 68.7, 69.0, 68.4 | 68.0, 68.4, 67.4 | 70.5, 70.3, 69.8 | 70.5, 69.6, 69.3 |
+| `--save-ms 165` | 61.1, 61.3, 61.3 | 59.6, 61.3, 61.4 | 62.6, 63.1, 63.1 | 62.0, 63.0, 62.6 |
+| All times doubled, 20 passes | 63.4, 65.8, 64.0 | 62.9, 65.4, 61.2 | 65.2, 67.1, 63.7 | **66.1, 68.8, 64.1** |
+| The same, 12 passes, on a calmer host | | | 39.2, 39.4 | 38.4, 38.4 |
+
+The last row was run to explain the worse one above it, and did not repeat it. Its events show the mechanism: a usual save took 395 ms, and the one after the small save about 500 before and 400 to 450 after.
+The pacer chose 17 to 21 iterations for the short interval.
+
+The simulator's jobs have no passes. With a patch that gave them passes of 100, which is not kept, 12,000 fresh schedules had one violation: a sound disk was named in seed 77000029, as it is with the old pacer.
+
+### Prefix codes
+Bits a word and nanoseconds to pack it, on one tile of `grid` at 128³ that is rich in rays, at iteration 100 of passes 1 and 10. One thread with AVX2, the best of 40:
+
+| | Before | Now | ns before | Now |
+|---|--:|--:|--:|--:|
+| `m`'s differences | 27.2, 27.4 | 24.3, 24.5 | 1.6 | 2.4 |
+| The same where no ray passes, without faces | 8.5 | 7.6 | 0.9 | 1.5 |
+| `p` | 56.5, 56.6 | 55.4, 55.5 | 0.7 | 1.3 |
+| `r` | 56.7, 57.1 | 56.6, 56.7 | 0.7, 1.1 | 1.4, 1.8 |
+| `m` at the end of a pass | 56.5 | 54.7 | 0.9 | 1.6 |
+
+A whole save, counted at the disk, fell from 134.6 bits a cell to **130.5**. Unpacking takes 6 ns a word for 2.5, which is some 4 ms of a recovery at the real size.
+On one process the slower packing would cost more than the bytes spare. So a worker uses these codes only if it was held for its last save by over half of its own packing time: the disk then lags, and slower packing beside it costs nothing.
+**Their effect on a whole run of 32 processes was not measured.** By arithmetic it is 0.6% of `grid`. No test checks that choice; `count_saves` in `bench/whole_job/counts.py` shows it.
+
+| Tried in NumPy, and not built | Bits spared |
+|---|--:|
+| `p` by least squares from the planes before it, and from `r`: 1.6 to 2.6 bits of magnitude, of which the codes above already have about half | About 1 |
+| `r` likewise, from its own neighbours and from `p` | 0.3 to 1.1, less the same |
+| The exponent's step from the last word alone, for the higher of two | Loses 0.3 on `r`, and 0.1 on `p` |
+| One or two bits of the mantissa in the step | 0.05 to 0.15 |
+| Rice codes for the differences | Loses 0.1 |
+| `m` on the faces and at a pass's end, from a star in the planes before: 3 bits in the first pass and 8 in the tenth, but only where that star exists | Under 1 |
+
+**A wrong guess:** the rays make the steps short (alpha is 0.002 to 0.02), so we expected `r` and `p` to be nearly proportional between rays. Each tells 0.2 to 0.9 bits about the other.
+
+### Placing the copies cannot level the disks
+The machines' cells, over the mean, are 0.69 at the 5th percentile, 0.82 at the 10th, 1.00 at the 25th, 1.06 at the median and 1.10 at most. So a few light machines have all the room, and any pairing leaves two full ones together.
+Only a holder for each tile could use that room. It would spare about 5% of the bytes, or 2.7 s, but copies, records and recoveries all know one ward for each machine. [The layout cannot do it either](lodging-heavy-lines.md#what-the-saves-would-like).
+
 ## What to do next
-- For 60 s at the real size, a machine needs 2.7 GB/s of disk, or two disks, or the staggered halves.
-- Packing takes 12 ns a word on `grid`, which is twice what memory allows. Taking `r`, `p` and `m` plane by plane would read each once.
+- For 60 s at the real size, a machine needs 2.3 GB/s of disk, or two disks, or the staggered halves. A holder for each tile, with the halo for `r` on the faces, would come close.
+- Packing reads `r` and `p` twice. Taking them plane by plane with `m` would read each once, but that gains only while saves are hidden, and the large ones are not.
