@@ -47,7 +47,7 @@ Not reduced. Each bit a cell is 0.75% of a save. The 5.5 bits on the tiles' face
 Better codes for the rest would spare about 2 bits, and each is a format to read for ever. [The earlier table](the-floor-of-a-save.md#the-bytes) stands.
 
 ## The second round
-The modelled command went from 68.0 s to FINAL, and **the target of 60 is missed.** The fullest machine writes 360 MB, for 372; the target was 250 and the floor is 295.
+The modelled command went from 68.0 s to 64.3, and **the target of 60 is missed.** The fullest machine writes 360 MB, for 372; the target was 250 and the floor is 295.
 
 | By itself, on the same counts | Modelled seconds |
 |---|--:|
@@ -61,7 +61,7 @@ Of that gain 0.1 s is none: the bytes are now counted in later saves, on throttl
 ### The disk rested after each small save
 The bound above is for equal saves. The one at the end of a pass needs 15 iterations of lead and had 25, so the disk stood for 10 in every 200.
 That lead cannot simply go to the next save. Two intervals in a row must come to 50, so with eight saves in 200 iterations every pair is exactly 50, and the only freedom is to alternate: 16, 34, ..., 16, 34.
-Now the disk never rests, a pass takes 7.42 saves' time, and **the speed of an iteration has dropped out of the command** until a save is shorter than 35 of them.
+Now the disk hardly rests. A pass takes seven saves' time and 16 iterations, so **a quicker iteration gains next to nothing.**
 
 We ran the real pacer on about 1,500 combinations of a pass's length, a save's length, staging, hindrance and the small save's share, and compared each with the old pacer's time:
 

@@ -93,6 +93,25 @@ A node now ticks at whole tenths of the clock's seconds. About 3 ms a second the
 **What the next owner should do.** Of an iteration's 1.5 ms over its limit, 0.5 are the rays' four hops, which no sweep overlaps; 0.4 [uneven work](lodging-heavy-lines.md#the-two-targets-pull-apart); 0.2 the round; and 0.2 the halo's last part.
 The model still assumes 64 bytes a cell, which the present sweep undercuts. Time it on a machine of the assumed kind before lowering it.
 
+## The fourth round
+The target of 60 s **is missed, at 64.** The build that had given 70.3 gave 68.0 when counted again, with 3 syncs a save and 372 MB. We did not trace that difference, and it is no gain of this round.
+
+| Term | Before | Now | Limit | What stands between |
+|---|--:|--:|--:|---|
+| Start | 3.3 | 3.1 | 1.0 | 1.1 s of requests, 0.7 of the coordinator's time, and 0.3 to start workers |
+| Opens | 0.8 | 0.8 | 0 | 20 requests for each machine |
+| Reading | 1.3 | 1.3 | 1.0 | Inputs are read 1.17 times |
+| Iterations | 43.9 | 43.8 | 30.1 | As in the third round. Nearly all that is gained here returns as waiting for saves |
+| Saves | 15.4 | 11.9 | 0 | [Alternating intervals and prefix codes](the-large-save.md#the-second-round). The disk needs 54 s in all, and 49 at the floor of 118 bits a cell |
+| Writing | 3.3 | 3.3 | 3.2 | |
+| **In all** | **68.0** | **64.3** | **35.4** | |
+
+Weak efficiency is 84% on Ethernet and 89% on InfiniBand (target 90), with the nodes' noise as timed on a crowded host.
+The limit of 35 s ignores the disk. With two synced copies of whole states on this one, it is about 49: the floor's bytes, spread evenly, and the other limits.
+
+**Errors of the model that were left in it,** since mending them would be no gain. It prices every cell as in a small job, with 8% of its cells on faces and 14% under rays. The fullest machine has 13% and 1%, so the model overstates a save by about 3%, or 1.6 s.
+It also adds the histograms' 1 s, which would fall into waits for the disk. Against those, it has no slowest disk, and no time for a save's reports to pass along the tree.
+
 ## On separate machines
 **The question,** written before any machine was borrowed. Does the model predict the full-size job within a quarter: its placing, an iteration, a save, and a recovery from a kill and from silence?
 One host cannot hold 2e10 cells. They need 96 machines of 16 GB, and a spare. Surviving workers, relays and lodging have not run at that size either.
