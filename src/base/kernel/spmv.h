@@ -78,6 +78,9 @@ struct ProductCall {
   const char* const* operands;  // Indexed as the states are.
   /// In a fused normal product, room for the transposed product's vector, and its states.
   char *back_vector = nullptr, *back_states = nullptr;
+  /// The nonzeros will have left the caches before the next product, so they should push nothing
+  /// else out.
+  bool is_streamed = false;
 };
 using ProductKernel = void (*)(const Context*, const ProductCall*);
 
@@ -127,7 +130,8 @@ class PanelLoops {
   using State = typename Steps::State;
 
  public:
-  PanelLoops(const Steps& steps, const Panel& panel) : steps_(steps), panel_(panel), at_(panel) {}
+  PanelLoops(const Steps& steps, const Panel& panel, bool is_streamed = false)
+      : steps_(steps), panel_(panel), at_(panel), is_streamed_(is_streamed) {}
 
   /// The lines' heads and the first minors, which no prefetch of `advance` has reached.
   void prefetch_heads() const {
@@ -180,6 +184,7 @@ class PanelLoops {
   friend class PanelLoops;
 
   static constexpr size_t kBytesAhead = 2048;
+  static constexpr int kNonTemporal = 0, kToAllCaches = 3;  // As __builtin_prefetch has them.
   static constexpr bool kInFours = Steps::kTerms == Terms::products_of_doubles;
   typedef double Four __attribute__((vector_size(32), aligned(8), may_alias));
   typedef double Two __attribute__((vector_size(16), aligned(8), may_alias));
@@ -253,10 +258,19 @@ class PanelLoops {
     at_.minors += indices;
     at_.values += nonzeros;
     if (!kPrefetches) return;
+    if (is_streamed_)
+      prefetch_ahead<kNonTemporal>(indices, nonzeros);
+    else
+      prefetch_ahead<kToAllCaches>(indices, nonzeros);
+  }
+
+  template <int kLocality>
+  [[gnu::always_inline]] void prefetch_ahead(size_t indices, size_t nonzeros) const {
     if (indices > 1)
-      __builtin_prefetch(reinterpret_cast<const char*>(at_.minors) + kBytesAhead / 2);
+      __builtin_prefetch(reinterpret_cast<const char*>(at_.minors) + kBytesAhead / 2, 0, kLocality);
     for (size_t at = 0; at < nonzeros * sizeof(Value); at += 64)
-      __builtin_prefetch(reinterpret_cast<const char*>(at_.values) + kBytesAhead + at);
+      __builtin_prefetch(reinterpret_cast<const char*>(at_.values) + kBytesAhead + at, 0,
+                         kLocality);
   }
 
   /// Otherwise GCC adds the offset to every index, which is a third more instructions.
@@ -468,6 +482,7 @@ class PanelLoops {
   const Steps steps_;
   const Panel panel_;
   PanelReader<Index, Value> at_;
+  const bool is_streamed_;
 };
 
 /// Calls `run` with the loops over each of the call's panels.
@@ -479,9 +494,9 @@ inline void for_each_panel(const Steps& steps, const ProductCall& call, auto run
   };
   for (const Panel *panel = call.panels, *end = panel + call.count; panel != end; ++panel) {
     if (panel->wide)
-      fetch_and_run(PanelLoops<Steps, uint32_t>(steps, *panel));
+      fetch_and_run(PanelLoops<Steps, uint32_t>(steps, *panel, call.is_streamed));
     else
-      fetch_and_run(PanelLoops<Steps, uint16_t>(steps, *panel));
+      fetch_and_run(PanelLoops<Steps, uint16_t>(steps, *panel, call.is_streamed));
   }
 }
 

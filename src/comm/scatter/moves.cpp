@@ -18,8 +18,9 @@ namespace {
 
 constexpr std::size_t kLongRun = 64, kLine = 64;
 
-constexpr auto is_append_from_a_row = [](const auto& move) {
-  return move.action == Moves::Action::append && move.from.row >= 0;
+constexpr auto takes_from_a_row = [](const auto& move) {
+  return (move.action == Moves::Action::append || move.action == Moves::Action::copy) &&
+         move.from.row >= 0;
 };
 
 }  // namespace
@@ -274,7 +275,7 @@ std::span<const Moves::Move> Moves::of_group(std::size_t group) const {
 void Moves::prefetch_after(const Move& move, char* const* rows, std::size_t element_bytes) const {
   constexpr std::size_t kMostElements = 512, kMostBytes = 4096;
   const Move* const end = moves_.data() + moves_.size();
-  const Move* const next = std::find_if(&move + 1, end, is_append_from_a_row);
+  const Move* const next = std::find_if(&move + 1, end, takes_from_a_row);
   if (next == end || next->from.form != Operand::Form::run) return;
   const auto prefetch = [](const void* start, std::size_t bytes) {
     for (std::size_t at = 0; at < bytes; at += kLine)
@@ -291,7 +292,7 @@ void Moves::run(std::size_t group, const Combiner& combiner, char* const* rows,
                 char* subject) const {
   Mover mover(combiner, rows, subject, scratch_registers_, register_elements_);
   for (const Move& move : of_group(group)) {
-    if (is_append_from_a_row(move)) prefetch_after(move, rows, combiner.element_bytes);
+    if (takes_from_a_row(move)) prefetch_after(move, rows, combiner.element_bytes);
     const auto find = [&](const Operand& operand) {
       Elements elements = mover.find(operand.row, operand.first);
       if (operand.form == Operand::Form::list) elements.list = &lists_[operand.at];

@@ -11,6 +11,7 @@
 #include <climits>
 #include <deque>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/thresholds.h"
@@ -206,6 +207,9 @@ class Planner {
   RowId add_port(Schedule::Messages& messages, int peer, const Request& request) {
     std::size_t& elements = messages.peers[peer].elements;
     const std::size_t at = std::exchange(elements, elements + request.count);
+    const Rank rank = messages.peers[peer].rank;
+    if (rank == team_.rank() || !team_.endpoint().is_near(rank))
+      rows_read_here_.insert(schedule_.rows);
     return messages.ports.emplace_back(schedule_.rows++, peer, at).row;
   }
 
@@ -221,10 +225,12 @@ class Planner {
     return add_port(messages, asked->second.peer, request);
   }
 
-  /// How to fill messages. Few elements would still be in a cache when they are read.
-  Action packing() const {
+  /// How to fill a message. Few elements would still be in a cache when they are read, and so
+  /// would any that this worker reads or writes to a socket itself.
+  Action packing(RowId message) const {
     constexpr std::size_t kMostCached = 16 << 10;
-    return elements_to_pack_ > kMostCached ? Action::stream : Action::copy;
+    return elements_to_pack_ > kMostCached && !rows_read_here_.contains(message) ? Action::stream
+                                                                                 : Action::copy;
   }
 
   void send_leaves(int tile, TileId owner, Rank to, std::span<const Index> roots,
@@ -235,7 +241,7 @@ class Planner {
     if (is_fetch())
       awaited_.push_back(own_leaves);
     else
-      schedule_.tiles[tile].of_leaves.add(packing(), own_leaves, message, count);
+      schedule_.tiles[tile].of_leaves.add(packing(message.row), own_leaves, message, count);
   }
 
   void plan_leaves(int tile, const Leaves& leaves) {
@@ -383,7 +389,7 @@ class Planner {
   Index plan_block(std::span<const Contribution> pieces, Moves& moves) const {
     if (!is_fetch()) return plan_combination(pieces, kBlock, *purpose_.gaps, moves);
     for (const auto& [tile, count, roots, elements] : pieces)
-      moves.add(packing(), {register_row(0), roots.first, roots.list}, elements, count);
+      moves.add(packing(elements.row), {register_row(0), roots.first, roots.list}, elements, count);
     return 0;
   }
 
@@ -415,6 +421,7 @@ class Planner {
   Schedule& schedule_;
   TileRun own_;
   std::size_t elements_to_pack_ = 0;
+  std::set<RowId> rows_read_here_;
   std::map<Rank, Asked> asked_;                      // By rank, for the next hop.
   std::vector<std::vector<Contribution>> to_roots_;  // By this worker's tiles.
   Underway as_deputy_;

@@ -1,5 +1,7 @@
 #include "data/sparse/products/product.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstring>
 #include <utility>
@@ -8,6 +10,32 @@
 #include "base/thresholds.h"
 
 namespace tessel::sparse {
+namespace {
+
+/// Whether a line that was prefetched as non-temporal stays in the second cache, where the
+/// transposed product finds it, and skips only the third. Intel's processors skip the second too.
+/// Add a family once it has been timed (journal/streaming-the-matrix.md).
+bool streams_through_second_cache() {
+#ifdef __x86_64__
+  return __builtin_cpu_is("amdfam19h") != 0;
+#else
+  return false;
+#endif
+}
+
+/// Whether this machine's part of the matrix is larger than all of its caches.
+bool should_stream(const Operator& matrix, int workers) {
+  if (has_low_thresholds()) return true;
+  // A virtual machine does not tell the truth about its caches. Such a processor has 2 MB for each
+  // hardware thread, and one thread may fill 32.
+  constexpr std::int64_t kBytesPerThread = 3 << 20, kLeastBytes = 64 << 20;
+  static const std::int64_t threads = sysconf(_SC_NPROCESSORS_ONLN);
+  const std::int64_t bytes = std::int64_t(matrix.counts().formats.bytes) / workers *
+                             std::min<std::int64_t>(workers, threads);
+  return streams_through_second_cache() && bytes > std::max(kLeastBytes, kBytesPerThread * threads);
+}
+
+}  // namespace
 
 void SideOperand::update(const SidePlan& link, const dense::Array& array, bool by_slot,
                          bool by_block) {
@@ -54,7 +82,8 @@ Product::Product(std::shared_ptr<const Operator> matrix, bool transposed, Arithm
       from_(transposed ? Side::rows : Side::columns),
       to_(transposed ? Side::columns : Side::rows),
       feeds_home_(matrix_->home() == from_),
-      emits_home_(matrix_->home() == to_) {
+      emits_home_(matrix_->home() == to_),
+      is_streamed_(should_stream(*matrix_, fed_side().plan->team().size())) {
   const bool has_displaced = matrix_->counts().displaced > 0;
   if (!feeds_home_ || has_displaced) fetch_.emplace(fed_side().plan, arithmetic_.vector_bytes);
   if (!emits_home_ || has_displaced) reduce_.emplace(result_side().plan, arithmetic_.states);
@@ -73,7 +102,12 @@ Product::Product(std::shared_ptr<const Operator> matrix, bool transposed, Arithm
 
 void Product::run(kernel::ProductKernel kernel, std::span<const Panel> panels, const char* vector,
                   char* states, const char* scales) const {
-  const kernel::ProductCall call{panels.data(), panels.size(), vector, states, &scales};
+  const kernel::ProductCall call{.panels = panels.data(),
+                                 .count = panels.size(),
+                                 .vector = vector,
+                                 .states = states,
+                                 .operands = &scales,
+                                 .is_streamed = is_streamed_};
   kernel(arithmetic_.context, &call);
 }
 
@@ -222,7 +256,8 @@ void Product::multiply_fused(int tile, const Fusion& fusion) {
                                  .states = reduce_->leaves(tile),
                                  .operands = operands.data(),
                                  .back_vector = own.scratch.data(),
-                                 .back_states = back.reduce_->leaves(tile)};
+                                 .back_states = back.reduce_->leaves(tile),
+                                 .is_streamed = is_streamed_};
   fusion.kernel(arithmetic_.context, &call);
 }
 

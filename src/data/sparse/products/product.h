@@ -159,6 +159,7 @@ class Product {
   Arithmetic arithmetic_;
   Side from_, to_;
   bool feeds_home_, emits_home_;
+  bool is_streamed_;  // As in kernel::ProductCall.
   std::vector<Tile> tiles_;
   std::optional<scatter::Fetch> fetch_;    // Unless all nonzeros are at home with the vector.
   std::optional<scatter::Reduce> reduce_;  // Unless all are at home with the result.
