@@ -87,6 +87,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Graph partitioners](graph-partitioners.md) | Neither METIS nor Scotch: the gain needs renumbered vectors, which layouts cannot express |
 | [What copying and waiting cost](one-copy-for-a-machine.md) | All copying of slots is a sixth of an iteration, and one meeting would gain 6% at most. A shared board and loops of four gain 2 to 4% each; pricing slots on `skew` lost. Why threads are slow |
 | [A halo beside the round](halos-beside-rounds.md) | A seam waits only for the sides that it reads, and long fields go ahead: 0.90 to 0.95 on `latency`. Faces read in place lost |
+| [Streaming the matrix](streaming-the-matrix.md) | A timeline of `skew`. Keeping its nonzeros out of the third cache takes 0.96 to 0.97; a histogram whose table was thin is sorted next time |
 | [Pairs of neighbours](pairs-of-neighbours.md) | Two nonzeros share an index and a load: 0.93 of the kernel of `rays`. What stands in the way on `skew` |
 | [Refining clusters](refining-clusters.md) | A fifth fewer slots, and equal work, take `rays` to 0.89 of its time |
 | [Lodging heavy lines](lodging-heavy-lines.md) | At 64,000 tiles the busiest sends 2.9 times the mean, and not 12 |

@@ -1,5 +1,7 @@
 """A reduction by key profits from keys that repeat or lie close together, and means the same when they do not."""
 
+from support import events_in
+
 PROGRAM = """region Bonds = [0..9000]
 region Grains = [0..40000]
 var force: [Grains] int
@@ -45,3 +47,30 @@ def test_keys_that_lie_close_together_until_some_stray(tessel):
     expected = tessel("run", program, "--interpret").stdout
     for layout in [("-n", 1), ("-n", 2, "--tiles", 3), ("-n", 3, "--tiles", 4, "--threads", 2)]:
         assert tessel("run", program, *layout).stdout == expected
+
+
+THIN = """param trips = 1
+region Steps = [0..80000]
+region Keys = [0..1048576]
+iterate trip in 0..trips {
+  var counts: [Keys] i32 dense
+  // Each tile has a few elements in each of many pages, all of which the other tile owns.
+  [Keys] counts = sum[s in Steps per 1048575 - s div 8 * 50 - s div 40000 * 400000 - trip % 3](i32(s % 5))
+  print sum[k in Keys](counts * k)
+}"""
+
+
+def test_a_table_that_was_thinly_filled_sends_only_the_keys_that_occur(tessel):
+    program = tessel.write(THIN)
+
+    def run(trips):
+        events = tessel.directory / f"events{trips}"
+        done = tessel("run", program, "-n", 2, f"--set=trips={trips}", "--events", events)
+        return done.stdout, events_in(events, "finished")[0]["sent_bytes"]
+
+    def total(trip):
+        return sum((1048575 - s // 8 * 50 - s // 40000 * 400000 - trip) * (s % 5) for s in range(80000))
+
+    (_, first), (printed, with_later) = run(1), run(70)  # Which is long enough to try pages again.
+    assert [int(line) for line in printed.split()] == ([total(trip) for trip in range(3)] * 24)[:70]
+    assert (with_later - first) / 69 < 10000 * 20

@@ -58,6 +58,9 @@ class FullTable : public StateTable {
     }
   }
   std::span<char> ready() { return ready_; }
+  [[nodiscard]] std::int64_t ready_keys() const {
+    return std::ranges::count(ready_, true) * kGroup;
+  }
 
  private:
   /// Listing a key costs about as much time as sending and combining this many bytes.
@@ -157,6 +160,10 @@ class DirectTable : public FullTable {
     taker.ready = ready().data();
     taker.is_crowded = is_crowded_;
     return takes_strips_;
+  }
+
+  [[nodiscard]] bool is_thin() const override {
+    return (is_crowded_ ? shape_.bins->keys() : ready_keys()) > 2 * shape_.elements.size();
   }
 
   bool cuts_tallies() const override { return is_crowded_ && shape_.tallies != nullptr; }

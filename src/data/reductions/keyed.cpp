@@ -16,9 +16,20 @@ namespace {
 /// to ask whether it is: whether nobody has more than a few owners to serve.
 const double kAskFromBytes = threshold<double>(16 << 10, 16);
 
-StateTable::Kind kind_for(const Operation& operation, const StateTable::Shape& shape) {
+/// A tile whose table was thin tries that kind again at every so many uses.
+const std::uint64_t kUsesBetweenTries = threshold<std::uint64_t>(64, 4);
+
+/// A resumed job does not know what `was_thin`, so that may decide nothing that a result or an
+/// error could show.
+StateTable::Kind kind_for(const Operation& operation, const StateTable::Shape& shape,
+                          bool was_thin) {
   if (shape.whole) return StateTable::Kind::strand;
   if (!shape.dimensions->empty()) return StateTable::Kind::box;
+  constexpr std::int64_t kLeastKeysPerElement = 4;
+  if (was_thin && operation.plan->exact && !operation.plan->can_fail &&
+      shape.elements.size() <
+          std::min<std::int64_t>(shape.bins->keys() / kLeastKeysPerElement, INT32_MAX))
+    return StateTable::Kind::sorted;
   // A direct table may take this much for each element, and a little besides.
   const double kBytesPerElement = 32, kFreeBytes = threshold<double>(16 << 10, 16);
   const bool is_small = double(shape.bins->keys()) * operation.state_bytes() <=
@@ -77,10 +88,12 @@ void KeyedReduction::begin(dense::SharedLayout target, const Source& source) {
   if (in_tallies_ && !tallies_) tallies_ = Tallies::of(operation_);
   in_tallies_ = in_tallies_ && tallies_;
   tables_.resize(source.boxes.size());
+  if (++uses_ % kUsesBetweenTries == 0) was_thin_.clear();
+  was_thin_.resize(tables_.size());
   for (std::size_t i = 0; i < tables_.size(); ++i) {
     const StateTable::Shape shape{bins_.get(), source.boxes[i], &source.dimensions, whole_,
                                   in_tallies_ ? tallies_.get() : nullptr};
-    const StateTable::Kind kind = kind_for(operation_, shape);
+    const StateTable::Kind kind = kind_for(operation_, shape, was_thin_[i]);
     if (shape.elements.empty()) {
       tables_[i].reset();
       continue;
@@ -158,6 +171,7 @@ void KeyedReduction::cut(int number, Arena& arena, std::vector<Piece>& pieces) {
   for (std::size_t i = 0; i < tables_.size(); ++i) {
     if (!tables_[i]) continue;
     const std::size_t earlier = pieces.size();
+    if (tables_[i]->is_thin()) was_thin_[i] = true;
     tables_[i]->cut(operation_, arena, pieces);
     for (Piece& piece : std::span(pieces).subspan(earlier)) {
       piece.label.reduction = number;

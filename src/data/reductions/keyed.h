@@ -78,6 +78,8 @@ class KeyedReduction {
   std::unique_ptr<Bins> bins_;
   bool replicated_ = false, by_dimensions_ = false, in_tallies_ = false;
   std::vector<std::unique_ptr<StateTable>> tables_;
+  std::vector<bool> was_thin_;  // For each of those, at one of the latest uses.
+  std::uint64_t uses_ = 0;
   std::vector<char> scratch_, bin_of_tallies_;
   std::uint64_t large_deliveries_ = 0;
   bool is_crowded_ = false;

@@ -53,6 +53,8 @@ class PagedTable : public StateTable {
     take_some(operation, elements, keys);
   }
 
+  [[nodiscard]] bool is_thin() const override { return has_rest_ || pages_ * kPage > 2 * seen_; }
+
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
     for (const Chapter& chapter : chapters_) {
       const Piece::Label label = bins_->label(chapter.bin);

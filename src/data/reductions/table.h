@@ -45,6 +45,9 @@ class StateTable {
   virtual void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) = 0;
   /// Whether those pieces have tallies already.
   virtual bool cuts_tallies() const { return false; }
+  /// Before `cut`: whether it has set up more than two states for each element. Setting them up and
+  /// looking through them then costs more than sorting the elements would have.
+  [[nodiscard]] virtual bool is_thin() const { return false; }
 };
 
 std::unique_ptr<StateTable> make_box_table();

@@ -13,8 +13,8 @@ namespace tessel::sparse {
 namespace {
 
 /// Whether a line that was prefetched as non-temporal stays in the second cache, where the
-/// transposed product finds it, and skips only the third. Intel's processors skip the second too.
-/// Add a family once it has been timed (journal/streaming-the-matrix.md).
+/// transposed product finds it, and skips only the third. That is up to the processor,
+/// so add a family only once it has been timed (journal/streaming-the-matrix.md).
 bool streams_through_second_cache() {
 #ifdef __x86_64__
   return __builtin_cpu_is("amdfam19h") != 0;
@@ -23,7 +23,8 @@ bool streams_through_second_cache() {
 #endif
 }
 
-/// Whether this machine's part of the matrix is larger than all of its caches.
+/// Whether this machine's part of the matrix is larger than all of its caches. A few workers leave
+/// the memory time to spare, and showed no gain.
 bool should_stream(const Operator& matrix, int workers) {
   if (has_low_thresholds()) return true;
   // A virtual machine does not tell the truth about its caches. Such a processor has 2 MB for each
@@ -32,7 +33,8 @@ bool should_stream(const Operator& matrix, int workers) {
   static const std::int64_t threads = sysconf(_SC_NPROCESSORS_ONLN);
   const std::int64_t bytes = std::int64_t(matrix.counts().formats.bytes) / workers *
                              std::min<std::int64_t>(workers, threads);
-  return streams_through_second_cache() && bytes > std::max(kLeastBytes, kBytesPerThread * threads);
+  return streams_through_second_cache() && 2 * std::int64_t{workers} > threads &&
+         bytes > std::max(kLeastBytes, kBytesPerThread * threads);
 }
 
 }  // namespace
