@@ -31,7 +31,7 @@ Variants took turns within a run, ten iterations each. A figure is a trimmed mea
 
 | Each by itself | `skew` | `rays` | |
 |---|---|---|---|
-| **The first product prefetches its nonzeros as non-temporal** | 0.959, 0.975 | 0.968, 0.941 | Kept, as in the next row |
+| **The first product prefetches its nonzeros as non-temporal** | 0.959, 0.975 | 0.968, 0.941 | Kept |
 | The second does so too | 0.968, 0.961 | | |
 | **Taking a fetch asks for the next message,** as adding did already | 1.012, 1.009 | 0.966, 0.968 | Kept for `rays` |
 | **Ordinary stores into a message that its own worker reads,** or hashes and writes to a socket | 0.998, 0.964 | 0.955, 1.001 | Kept, though only two runs of four show it |
@@ -48,6 +48,7 @@ The nonzeros are half of the bytes, and are not wanted again before everything e
 and the processor is of Zen 3's family. On one process of a busy Zen 5 it took 1.07 and 1.02. On 8 processes of the disturbed Zen 3 it took 1.03 (`skew`) and 0.97 (`rays`).
 Letting the clock choose, as for [replays](replay.md), would serve every processor, but a trial of a few iterations cannot see 3%.
 The trial had two copies of each loop. What landed has a branch in one, and **its only timing was in the disturbed session,** where it took 1.00.
+With streaming off, that branch cost the two products of `latency` 3 to 11% on one process, in five pairs of six. So only the loops `along` have it, which leaves about 0.4% of that job.
 
 ## The histogram
 A tile of `latency` has 8,192 cells, which fall in 1,670 pages of 64 buckets, five to a page. It set up a thousand pages, parted the rest of its elements from those, sorted them, and then looked through every state of every page.
@@ -68,7 +69,16 @@ Microseconds for the mean worker and the slowest, in the second session; one run
 | And no merging on the way | 587; 2,263 | 572; 1,720 | Disturbed |
 
 With listed pieces the owners of `skew` no longer count as crowded, so the pieces take two stages and not three.
-@@LOCAL@@
+
+What landed was also counted on one process of a busy Zen 5, with a histogram in every iteration; three runs in turn, all with the same `history`:
+
+| | Before | After |
+|---|---|---|
+| `latency`, 32 tiles: all samples | 4,852, 4,631, 4,395 | 2,081, 1,651, 1,778 |
+| 8 tiles: user seconds | 1.17, 1.22, 1.19 | 0.71, 0.81, 0.98 |
+| 2 tiles | 1.01, 0.88, 1.05 | 0.82, 0.76, 0.70 |
+| `skew`, 32 tiles: samples in the reduction | 2,201, 1,978, 1,988 | 1,416, 1,354, 1,463 |
+| All samples, with the set-up | 7,947, 6,996, 7,079 | 6,674, 6,371, 7,392 |
 
 What is left is that the middle of a histogram is crowded, and its region is cut across the buckets: two owners of 32 get half of all counts on `latency`, and a quarter on `skew`. Cutting by depth would even that out, but [a layout does not follow its use](keyed-reductions.md#what-the-profile-changed).
 

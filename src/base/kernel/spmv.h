@@ -79,7 +79,7 @@ struct ProductCall {
   /// In a fused normal product, room for the transposed product's vector, and its states.
   char *back_vector = nullptr, *back_states = nullptr;
   /// The nonzeros will have left the caches before the next product, so they should push nothing
-  /// else out.
+  /// else out. Loops `across` ignore it: they often come second, and then only pay for the test.
   bool is_streamed = false;
 };
 using ProductKernel = void (*)(const Context*, const ProductCall*);
@@ -487,16 +487,17 @@ class PanelLoops {
 
 /// Calls `run` with the loops over each of the call's panels.
 template <class Steps>
-inline void for_each_panel(const Steps& steps, const ProductCall& call, auto run) {
+inline void for_each_panel(const Steps& steps, const ProductCall& call, bool is_streamed,
+                           auto run) {
   const auto fetch_and_run = [&](auto loops) {
     loops.prefetch_heads();
     run(loops);
   };
   for (const Panel *panel = call.panels, *end = panel + call.count; panel != end; ++panel) {
     if (panel->wide)
-      fetch_and_run(PanelLoops<Steps, uint32_t>(steps, *panel, call.is_streamed));
+      fetch_and_run(PanelLoops<Steps, uint32_t>(steps, *panel, is_streamed));
     else
-      fetch_and_run(PanelLoops<Steps, uint16_t>(steps, *panel, call.is_streamed));
+      fetch_and_run(PanelLoops<Steps, uint16_t>(steps, *panel, is_streamed));
   }
 }
 
@@ -506,7 +507,7 @@ template <Direction kDirection, class Steps>
 inline void multiply_panels(const Steps& steps, const ProductCall& call) {
   const auto* vector = reinterpret_cast<const typename Steps::Vector*>(call.vector);
   auto* states = reinterpret_cast<typename Steps::State*>(call.states);
-  for_each_panel(steps, call, [&](auto loops) {
+  for_each_panel(steps, call, kDirection == Direction::along && call.is_streamed, [&](auto loops) {
     if constexpr (kDirection == Direction::along)
       loops.along(vector, states);
     else
@@ -519,14 +520,16 @@ inline void multiply_in_place(const Steps& steps, const ProductCall& call) {
   const InPlace<typename Steps::Vector, kParts> vector{
       *reinterpret_cast<const VectorInPlace*>(call.vector)};
   auto* states = reinterpret_cast<typename Steps::State*>(call.states);
-  for_each_panel(steps, call, [&](auto loops) { loops.across(vector, states); });
+  for_each_panel(steps, call, /*is_streamed=*/false,
+                 [&](auto loops) { loops.across(vector, states); });
 }
 
 /// A fused normal product, such as A'(b - A x), in one reading of panels whose lines are whole
 /// rows.
 inline void multiply_there_and_back(const auto& steps, auto between, const auto& back_steps,
                                     const ProductCall& call) {
-  for_each_panel(steps, call, [&](auto loops) { loops.there_and_back(back_steps, between, call); });
+  for_each_panel(steps, call, call.is_streamed,
+                 [&](auto loops) { loops.there_and_back(back_steps, between, call); });
 }
 
 /// Steps made of three functions.

@@ -91,7 +91,7 @@ class Moves {
   };
 
   Operand keep(const Selection& selection, std::size_t count);
-  /// Asks for the start of what the first append after this move takes from a message.
+  /// Asks for the start of what the first copy or append after this move takes from a message.
   void prefetch_after(const Move& move, char* const* rows, std::size_t element_bytes) const;
   std::span<const Move> of_group(std::size_t group) const;
 
