@@ -8,7 +8,7 @@ Times are from 32 processes as two simulated machines, without checkpoints, on a
 In the second, other tenants made iterations up to 15 times as long, and only its last few seconds are of any use. The yardstick's checker was not run on these runs.
 
 ## Where an iteration goes
-Microseconds from its start, at the median of 300 iterations of `skew`. [patches/turns-and-timeline.patch](patches/turns-and-timeline.patch) applies to the commit before the release was numbered, and has the marks and the switches.
+Microseconds from its start, at the median of 300 iterations of `skew`. [patches/turns-and-timeline.patch](patches/turns-and-timeline.patch) applies to 89e59ba4, and has the marks and the switches.
 
 | Ends | First worker | Mean | Last |
 |---|--:|--:|--:|
