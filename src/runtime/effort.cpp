@@ -59,7 +59,6 @@ bool split_long_iteration(Worker& worker, const plan::Iteration& step) {
   progress.splits.last = ++progress.iterations;
   ++progress.splits.count;
   progress.splits.effort_ns = progress.interim = 0;
-  move_spectra_back(worker, step);
   return true;
 }
 
@@ -80,13 +79,6 @@ bool may_take_shortcut(const Progress& progress, const plan::Iteration& step) {
 bool may_save_by_the_clock(Worker& worker, const plan::Iteration& step) {
   return !worker.plan.externs.empty() || effort_worth_a_save_ns(worker, step) <=
                                              1e9 * double(worker.progress.splits.first_period_s);
-}
-
-void move_spectra_back(Worker& worker, const plan::Iteration& step) {
-  for (const plan::ArrayId id : step.live)
-    if (const SharedInstance& array = worker.instances.name(id);
-        array && worker.plan.arrays[id].stays_transposed)
-      worker.instances.follow_registry(*array);
 }
 
 bool OverdueWatch::is_save_overdue(Worker& worker) {

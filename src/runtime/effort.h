@@ -27,9 +27,6 @@ bool may_take_shortcut(const Progress& progress, const plan::Iteration& step);
 /// scratch. That is left to splits, unless extern functions hide the work from those.
 bool may_save_by_the_clock(Worker& worker, const plan::Iteration& step);
 
-/// Comes before any save inside a trip, since a snapshot has only the registry's layouts.
-void move_spectra_back(Worker& worker, const plan::Iteration& step);
-
 /// Nobody can price an extern function, or a loop whose trips the data decide. So the workers also
 /// confer after some trips of each inner loop, and make an interim save if rank 0's host says that
 /// one is overdue.

@@ -207,7 +207,10 @@ void Executor::execute(const plan::Iteration& iteration) {
   const bool may_split = iteration.may_split && takes_snapshots_;
   const bool is_left = iteration.is_last && worker_.frame.get<bool>(*iteration.is_last);
   const auto marks = is_left ? outer_trip_start : iteration.marks;
-  if (!progress.pass(marks) && !(may_split && split_long_iteration(worker_, iteration))) {
+  const bool has_ended = progress.pass(marks);
+  if (!has_ended && may_split && split_long_iteration(worker_, iteration)) {
+    move_spectra_back(iteration);
+  } else if (!has_ended) {
     if (marks == outer_trip)
       make_due_changes();
     else if (takes_snapshots_)
@@ -252,10 +255,20 @@ void Executor::save_interim(const plan::Iteration& iteration) {
 }
 
 void Executor::save_here(const plan::Iteration& iteration) {
-  move_spectra_back(worker_, iteration);
+  move_spectra_back(iteration);
   worker_.host.save_interim(
       worker_.progress.point(), [this, &iteration] { return begin_save(iteration); },
       [this] { worker_.team.endpoint().progress(); });
+}
+
+/// Comes before any save inside a trip, since a snapshot has only the registry's layouts.
+void Executor::move_spectra_back(const plan::Iteration& iteration) {
+  for (const plan::ArrayId id : iteration.live)
+    if (const SharedInstance& array = instances_.name(id);
+        array && worker_.plan.arrays[id].stays_transposed) {
+      catch_up();  // Trips that are put off would store where it used to lie.
+      instances_.follow_registry(*array);
+    }
 }
 
 void Executor::execute(const plan::Members& members) {

@@ -85,6 +85,7 @@ class Executor {
   void save_if_overdue(const plan::Iteration& iteration);
   void save_interim(const plan::Iteration& iteration);
   void save_here(const plan::Iteration& iteration);
+  void move_spectra_back(const plan::Iteration& iteration);
   job::Snapshot begin_save(const plan::Iteration& iteration);
   /// Whether the current sweep has run together with earlier ones, or now does with later ones.
   bool runs_in_bands(const plan::Band& band);

@@ -44,6 +44,15 @@ PROGRAMS = {
           a = ifft(spectrum, (0, 1))
         }
         [i in G] u = abs(a[i div 10, i % 10])""",
+    "trips that are put off on such a spectrum": """
+        var a: [0..30, 0..10] c128
+        [i in 0..30, j in 0..10] a = b[10 * i + j]
+        iterate k in 0..1 {
+          var spectrum = fft(a, (0, 1))
+          for t in 0..80 { [i in 0..30, j in 0..10 where i + j > t % 20] spectrum = 0.99 * spectrum + t }
+          a = ifft(spectrum, (0, 1))
+        }
+        [i in G] u = abs(a[i div 10, i % 10])""",
     "a member": "each s in 0..2 { var v: [G] f64 border 0; for t in 0..80 { v += 0.4 * (s + b - bend(v)) }; u += v }",
     "a team": "each s in 0..2 on 2 tiles { var v: [G] f64 border 0; for t in 0..80 { v += 0.4 * (s + b - bend(v)) }; u += v }",
 }
