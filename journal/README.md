@@ -159,6 +159,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [What is left of a recovery](what-is-left-of-a-recovery.md) | Optional parts are fetched in the background, and spares' room is measured beforehand. |
 | [Stragglers](stragglers.md) | Each machine is compared with the median one, and is swapped once it has cost as much as a restart. *Accounts have since replaced its rule* |
 | [What a loss stands for](what-a-loss-stands-for.md) | Earlier pings, saves that are nearly free, libraries checked as they are mapped, and fewer calls and syncs |
+| [The table of failures](the-table-of-failures.md) | Pings that fell into step with the iterations, and the speed that is kept after each kind of failure |
 | [Sick machines](sick-machines.md) | One account of what each machine has cost decides who works. Two must agree on a silence, and a lost mount is waited for |
 | [A job that nobody watches](unattended-jobs.md) | Emptied scratch is repaired, SIGTERM saves first, more kinds of bad machine are noticed, and starting costs in proportion to the machines |
 

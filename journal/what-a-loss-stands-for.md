@@ -110,7 +110,7 @@ The slowest 1% of 124,399 iterations took from 45 ms to 9 s, and 136 ms on avera
 Recalling was 5.5 ms for each of 14 workers on a machine, and is scaled to 32, which overstates it.
 
 ## Next
-- Run the whole table on a quiet host, six jobs at a time, and find why `narrow-link` is replaced late.
+- Run the whole table on a quiet host, and find why `narrow-link` is replaced late. [A later entry](the-table-of-failures.md) does both.
 - Let a loop's limit count as its foreseen length even if it has a `break`, at least once the job has run for a while.
 - [A private loop over a slow function](bugs/inner_scalar_loop_is_never_saved.md) is the one loop that is not saved.
 - The simulator's workers have no stuck disks, make no shortcuts and load no libraries, so only real processes test those rules.
