@@ -130,7 +130,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [When to save](pacing-saves.md) | By a save's measured length and work, and by the time between failures |
 | [What a save still costs](the-floor-of-a-save.md) | An empty save costs two thirds of a small one, and the bytes are within a seventh of their floor |
 | [Saves without a record](saves-without-a-record.md) | It spared a tenth of a small job, but could take a damaged save for an unfinished one, so it was taken out |
-| [The large save](the-large-save.md) | Why no placing of equal saves beats the bound, and what the disk does beside the workers. Alternating intervals and prefix codes gain 6% in the model |
+| [The large save](the-large-save.md) | Why no placing of equal saves beats the bound, and what the disk does beside the workers. Alternating intervals and prefix codes gain 5% in the model |
 | [A stand-in for a slow disk](a-stand-in-for-a-slow-disk.md) | A spare takes half of its load, without a restart |
 | [The steps of a save](the-steps-of-a-save.md) | A trace, six variants and five predictors; none gained |
 | [Two saves under way](two-saves-under-way.md) | No gain: a small save costs the workers their cores, and not a wait |
@@ -233,7 +233,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Other figures at 0.2.0](figures-at-0.2.0.md) | Reductions, the parts of an inversion, and ten untuned programs, against their twins |
 | [Separate machines](separate-machines.md) | What simulated machines had hidden |
 | [Scaling at 0.1.0](scaling-at-0.1.0.md) | The runs behind the earlier page on scaling |
-| [A model of the whole command](the-whole-command.md) | Counts and a replay put 0.3.0 at four minutes on 2,000 machines, most of it in opening files. It is now 64 s, and the disk decides. On 96 virtual machines it was too pessimistic |
+| [A model of the whole command](the-whole-command.md) | Counts and a replay put 0.3.0 at four minutes on 2,000 machines, most of it in opening files. It is now 65 s, and the disk decides. On 96 virtual machines it was too pessimistic |
 | [The file system at 64,000 workers](one-client-a-machine.md) | 117 requests for each worker became none; each byte is read once, and hashed as it is read or written |
 | [The fastest network](the-fastest-network.md) | Nodes prove a faster network before the coordinator moves the data to it |
 | [What real sites set](real-sites.md) | `ulimit`, control groups, and Slurm's inherited and hidden settings |

@@ -1,7 +1,7 @@
 # The large save: why the bound stands
 
 **Problem.** At 2,000 machines a save takes the fullest disk 185 ms, which holds an iteration of 5.3 ms to 7.4. A disk that was busy for all 50 iterations would allow 3.7. On `grid` saves are a fifth of the job.
-No schedule of equal saves does better. This entry has the argument, what the disk really does, and [a later round](#the-second-round) that gained 6% all the same.
+No schedule of equal saves does better. This entry has the argument, what the disk really does, and [a later round](#the-second-round) that gained 5% in the model all the same.
 
 ## No placing of whole saves helps
 Let save j be taken at iteration s(j). It must be stored before the job passes s(j-1) + 50, so the disk can work on it only between those two. Iterations from there to s(j+1) run beside an idle disk, and there are s(j+1) - s(j-1) - 50 of them.
@@ -47,7 +47,7 @@ Not reduced. Each bit a cell is 0.75% of a save. The 5.5 bits on the tiles' face
 Better codes for the rest would spare about 2 bits, and each is a format to read for ever. [The earlier table](the-floor-of-a-save.md#the-bytes) stands.
 
 ## The second round
-The modelled command went from 68.0 s to 64.3, and **the target of 60 is missed.** The fullest machine writes 360 MB, for 372; the target was 250 and the floor is 295.
+The modelled command went from 68.0 s to 64.3, or 64.7 when the final code was counted, and **the target of 60 is missed.** The fullest machine writes 360 MB, for 372; the target was 250 and the floor is 295.
 
 | By itself, on the same counts | Modelled seconds |
 |---|--:|
@@ -102,7 +102,7 @@ Bits a word and nanoseconds to pack it, on one tile of `grid` at 128³ that is r
 
 A whole save, counted at the disk, fell from 134.6 bits a cell to **130.5**. Unpacking takes 6 ns a word for 2.5, which is some 4 ms of a recovery at the real size.
 On one process the slower packing would cost more than the bytes spare. So a worker uses these codes only if it was held for its last save by over half of its own packing time: the disk then lags, and slower packing beside it costs nothing.
-**Their effect on a whole run of 32 processes was not measured.** By arithmetic it is 0.6% of `grid`. No test checks that choice; `count_saves` in `bench/whole_job/counts.py` shows it.
+By arithmetic they gain 0.6% of `grid`. No test checks that choice; `count_saves` in `bench/whole_job/counts.py` shows it.
 
 | Tried in NumPy, and not built | Bits spared |
 |---|--:|
@@ -114,6 +114,20 @@ On one process the slower packing would cost more than the bytes spare. So a wor
 | `m` on the faces and at a pass's end, from a star in the planes before: 3 bits in the first pass and 8 in the tenth, but only where that star exists | Under 1 |
 
 **A wrong guess:** the rays make the steps short (alpha is 0.002 to 0.02), so we expected `r` and `p` to be nearly proportional between rays. Each tells 0.2 to 0.9 bits about the other.
+
+### Both changes on 32 processes
+**One trial showed no gain, and could not have shown a loss of a few percent.** One build with both changes off and on took turns, on two simulated machines of an EPYC, with seed 41. All finished runs wrote the same bytes.
+A star marks a round in which the host withheld 50 to 600 processor-seconds, and the second without the changes ran out of time. Seconds of solving:
+
+| | Off | On |
+|---|---|---|
+| `grid`, 5 passes | 18.0\*, 32.8\*, 10.8 | 11.4, 14.2\*, 10.9 |
+| `skew`, 8 passes | 7.04\*, 6.64 | 6.35, 6.61\*, 7.03 |
+| `latency`, 40 passes | 7.95\*, 1.92 | 2.10, 1.93\*, 2.13 |
+| `slow_disk.py`, 6 passes, even disks, alternation alone | 10.2\*, 10.1 | 10.0, 9.9\*, 10.0 |
+| The same with one slow disk | 11.7\*, 11.4 | 11.9, 11.2\*, 11.8 |
+
+The one calm run without them is the best on `grid` and on `latency`, though runs of one build differ by as much. The last twelve intervals of the main job's runs did not alternate.
 
 ### Placing the copies cannot level the disks
 The machines' cells, over the mean, are 0.69 at the 5th percentile, 0.82 at the 10th, 1.00 at the 25th, 1.06 at the median and 1.10 at most. So a few light machines have all the room, and any pairing leaves two full ones together.

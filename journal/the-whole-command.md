@@ -94,19 +94,19 @@ A node now ticks at whole tenths of the clock's seconds. About 3 ms a second the
 The model still assumes 64 bytes a cell, which the present sweep undercuts. Time it on a machine of the assumed kind before lowering it.
 
 ## The fourth round
-The target of 60 s **is missed, at 64.** The build that had given 70.3 gave 68.0 when counted again, with 3 syncs a save and 372 MB. We did not trace that difference, and it is no gain of this round.
+The target of 60 s **is missed, at 65.** The build that had given 70.3 gave 68.0 when counted again, with 3 syncs a save and 372 MB. We did not trace that difference, and it is no gain of this round.
 
 | Term | Before | Now | Limit | What stands between |
 |---|--:|--:|--:|---|
-| Start | 3.3 | 3.1 | 1.0 | 1.1 s of requests, 0.7 of the coordinator's time, and 0.3 to start workers |
+| Start | 3.3 | 3.3 | 1.0 | 1.1 s of requests, 0.8 of the coordinator's time, and 0.3 to start workers |
 | Opens | 0.8 | 0.8 | 0 | 20 requests for each machine |
 | Reading | 1.3 | 1.3 | 1.0 | Inputs are read 1.17 times |
-| Iterations | 43.9 | 43.8 | 30.1 | As in the third round. Nearly all that is gained here returns as waiting for saves |
-| Saves | 15.4 | 11.9 | 0 | [Alternating intervals and prefix codes](the-large-save.md#the-second-round). The disk needs 54 s in all, and 49 at the floor of 118 bits a cell |
+| Iterations | 43.9 | 44.8 | 30.1 | As in the third round. Nearly all that is gained here returns as waiting for saves |
+| Saves | 15.4 | 11.2 | 0 | [Alternating intervals and prefix codes](the-large-save.md#the-second-round). The disk needs 54 s in all, and 49 at the floor of 118 bits a cell |
 | Writing | 3.3 | 3.3 | 3.2 | |
-| **In all** | **68.0** | **64.3** | **35.4** | |
+| **In all** | **68.0** | **64.7** | **35.4** | |
 
-Weak efficiency is 84% on Ethernet and 89% on InfiniBand (target 90), with the nodes' noise as timed on a crowded host.
+That is 7ad0f636, counted at a load of 40 to 430, which inflates the nodes' noise; db5a67fa gave 64.3 at a load of 90. Weak efficiency was 81% and 84% on Ethernet, and with the earlier counts 89% on InfiniBand (target 90).
 The limit of 35 s ignores the disk. With two synced copies of whole states on this one, it is about 49: the floor's bytes, spread evenly, and the other limits.
 
 **Errors of the model that were left in it,** since mending them would be no gain. It prices every cell as in a small job, with 8% of its cells on faces and 14% under rays. The fullest machine has 13% and 1%, so the model overstates a save by about 3%, or 1.6 s.
