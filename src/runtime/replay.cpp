@@ -152,9 +152,11 @@ void Replay::end() {
 void Replay::catch_up(const std::function<void(const Binding&, const Slide&)>& replay) {
   if (!std::exchange(may_lag_, false)) return;
   for (Instance* array : replayed_) worker_.instances.before_change(*array);
-  if (dry_trips_ > 0)
-    replay(*binding_, {&*cores_, &*replayed_.front()->dense,
-                       std::span(trips_).first(std::exchange(dry_trips_, 0))});
+  if (dry_trips_ == 0) return;
+  for (Instance* input : inputs_)
+    if (input != nullptr) input->reads.add_all();  // Its seal may have been checked since.
+  replay(*binding_, {&*cores_, &*replayed_.front()->dense,
+                     std::span(trips_).first(std::exchange(dry_trips_, 0))});
 }
 
 bool Replay::may_read(plan::ArrayId name) const {

@@ -54,6 +54,8 @@ void Sweeper::run(const std::function<void()>& meanwhile) {
 
 void Sweeper::catch_up() {
   replay_.catch_up(std::bind_front(&Stages::replay, &stages_));
+  // A check of the seals may have come since, and forgotten what those trips are yet to read.
+  if (put_off_.are_waiting()) note_uses(*bindings_.front());
   put_off_.catch_up();
 }
 

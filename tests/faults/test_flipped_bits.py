@@ -399,3 +399,19 @@ def test_what_workers_derive_and_keep_is_checked(tessel, data):
     trial.run(*MACHINES)
     assert trial.outputs() == trial.outputs("right")
     assert 250 <= events_in(tessel.directory / "events", "resumed")[0]["iteration"] <= 300
+
+
+def test_no_save_rests_on_damage_that_put_off_trips_have_read(tessel):
+    """The first loop's last trips wait for a save in the second, long after the check that ended their own."""
+    tessel.environment["TESSEL_LOW_THRESHOLDS"] = "1"
+    text = """input b: dense [Line] f64
+        iterate k in 0..123 { [i in Line where i > k] m += b }
+        iterate k in 0..200 { assert flip(k, when) == 0 }
+        m += b
+        """
+    trial = Trial(tessel, text, "--set", "when=0", marks=[304, 305, 704, 705])  # Either worker may flip first.
+    assert "several trips at once" in tessel("explain", trial.command[1]).stdout
+    tessel.write("", "once")
+    trial.run(*MACHINES)
+    assert trial.outputs() == trial.outputs("right")
+    assert "`b` was damaged" in events_in(tessel.directory / "events", "failed")[0]["what"]
