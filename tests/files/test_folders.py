@@ -175,3 +175,23 @@ def test_parts_of_every_format(tessel):
           input run: [0..5] f32 from "flat.bin:float32" at 7 * 2 + k
           print sum(rows), sum(run)
         }""") == [f"{total:g} {total:g}" for total in sums] * 6 + [f"{whole[6:8].sum():g} {whole[2, :5].sum():g}"]
+
+
+def test_a_wildcard_stands_for_a_letter_and_not_for_a_byte(tessel):
+    folder = tessel.directory / "Zürich"
+    folder.mkdir()
+    for name in "KÖLN", "KALN", "KOELN", "Ås", "Äs", "Ös", "東京", "京":
+        np.save(folder / name, [1.0])
+    patterns = [f"Zürich/{name}.npy" for name in ("K?LN", "K??LN", "[ÅÖ]s", "[ÅÖ]*", "[!Å]s", "[Å-Ü]s", "?京", "?")]
+    text = "".join(f'for path in glob("{pattern}") {{ print {k}, path }}\n' for k, pattern in enumerate(patterns))
+    assert prints(tessel, text) == [f"{k} {path}" for k, pattern in enumerate(patterns)
+                                    for path in sorted(glob.glob(pattern, root_dir=tessel.directory))]
+
+
+def test_so_it_does_in_a_filter_of_rows(tessel):
+    tessel.write("station,time\nKÖLN,1\nKALN,2\nKOELN,4\n", "picks.csv")
+    assert prints(tessel, 'input t: [0..?] (time: f64) from "picks.csv:station=K?LN"\nprint sum(t.time)') == ["3"]
+
+
+def test_and_in_the_refusal_to_write_where_a_glob_looks(tessel):
+    fails(tessel, 'var u: [0..2] f64\nprint size(glob("out/K?LN.npy"))\nwrite u to "KÖLN.npy"', "where glob")

@@ -10,6 +10,7 @@
 #include "base/files/file_server.h"
 #include "base/files/lender.h"
 #include "base/files/paths.h"
+#include "base/files/wildcards.h"
 
 namespace tessel::files {
 namespace {
@@ -86,7 +87,7 @@ Footprint::Place Footprint::place_of(const fs::path& start, const std::string& p
 
 bool Footprint::finds(const Place& place, const std::string& name) const {
   const auto matches = [&](const std::string& path) {
-    return fnmatch(place.whole.c_str(), path.c_str(), FNM_PATHNAME | FNM_PERIOD) == 0;
+    return matches_wildcards(place.whole, path, FNM_PATHNAME | FNM_PERIOD);
   };
   if (matches(name)) return true;
   for (std::size_t end = name.rfind('/'); end > 0; end = name.rfind('/', end - 1)) {

@@ -13,6 +13,7 @@
 #include "base/files/file_server.h"
 #include "base/files/mounts.h"
 #include "base/files/own_names.h"
+#include "base/files/wildcards.h"
 #include "base/hash.h"
 
 namespace tessel::files {
@@ -48,7 +49,7 @@ struct Start {
 };
 
 bool matches(const std::string& step, const std::string& name) {
-  return fnmatch(step.c_str(), name.c_str(), FNM_PERIOD) == 0;
+  return matches_wildcards(step, name, FNM_PERIOD);
 }
 
 void expect_absence(int error, const fs::path& path) {

@@ -1,7 +1,6 @@
 #include "base/files/tables/layout.h"
 
 #include <fmt/format.h>
-#include <fnmatch.h>
 
 #include <algorithm>
 
@@ -9,6 +8,7 @@
 #include "base/files/tables/header.h"
 #include "base/files/tables/numbers.h"
 #include "base/files/tables/words.h"
+#include "base/files/wildcards.h"
 
 namespace tessel::files {
 
@@ -46,7 +46,7 @@ bool TableLayout::reads_text(const Cells& cells) const {
 bool TableLayout::chooses(const Cells& cells) const {
   return std::ranges::all_of(columns, [&](const Column& column) {
     const auto matches = [&](const std::string& pattern) {
-      return fnmatch(pattern.c_str(), std::string(cells[column.index]).c_str(), 0) == 0;
+      return matches_wildcards(pattern, cells[column.index], 0);
     };
     return column.patterns.empty() || std::ranges::any_of(column.patterns, matches);
   });
