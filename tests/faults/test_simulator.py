@@ -292,3 +292,10 @@ def test_a_planted_bug_is_caught(tmp_path, bug):
     # With that count, a client would ask again for news that a bug withholds.
     planted, complaint = plant(tmp_path, "protocol", PLANTED[bug], without=".inputs_told = inputs_.size()")
     assert any(complaint in simulate(planted, first, 500).stdout for first in range(0, 10_000, 500))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rare_false_alarms_in_the_simulator.md")
+@pytest.mark.parametrize("schedule", ["77000029", "uneven 65957109"])
+def test_a_rare_schedule_raises_no_false_alarm(schedule):
+    played = subprocess.run([SIMULATOR, *schedule.split(), "1"], capture_output=True, text=True)
+    assert " 0 violations" in played.stdout
