@@ -249,6 +249,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Checking the promises once workers survive](checking-the-survivors.md) | Random faults gave no wrong result. Reading found that shortcuts could lose over 50 iterations, and barred a mended input |
 | [Checking the promises once saves go without a record](checking-saves-without-a-record.md) | Torn saves, stand-ins and 276 seeds broke no promise. Reading found that `verify` could hide rot, and two looser tests |
 | [The bugs, by cause](bugs/README.md) | One file for each, and why the old tests missed each kind |
+| [Trying put-off trips](trying-put-off-trips.md) | An independent trial of the last speed changes: a crash, and a save that could rest on a flipped bit; both mended |
 | [Trying the loops and gradients](trying-the-loops-and-gradients.md) | An independent trial of bands, windows, recurrences, derivatives and catalogues: two wrong answers, both mended |
 | [Trying the rules](trying-the-rules.md) | What independent trials of the rules that replaced the guesses found |
 | [Limits that have no cure](limits-that-have-no-cure.md) | Six known issues were checked again, and moved to the manual |
