@@ -105,3 +105,9 @@ A short job pays more than 1%: it hashes its unchanging data at least twice, whi
 - The constant border around an array that keeps changing, which lies among its rows.
 
 The manual names error-correcting memory as the assumption for all of these.
+
+## Two gaps that a later trial found
+A gather such as `u = f(u[at[i]])` reads a table that swaps its storage on each trip. Its list of distances was shifted each time, so it was never sealed, and one flip in it gave a wrong value with status 0.
+It now keeps a list for each of up to four buffers, and only swaps them. That costs 8 bytes a look-up for each further buffer, and was not timed. Hashing only the entries that stay would cost no memory, but needs a run for each gap between them.
+
+Numbers and small arrays, even constant ones, are not hashed. The manual now says so.

@@ -136,6 +136,7 @@ std::vector<std::int64_t> PickedRows::number_rows(Reader& reader, const dense::T
   reader.steps.origin = -std::uintptr_t(reader.steps.at(reader.row.low));
   reader.row_step = span_of(reader.row, reader.steps);
   reader.to_buffer = 0;
+  reader.other_to_buffers.clear();
 
   // The plan fetches a single element only once anyway, and the kernel then reads them in order.
   std::unordered_map<std::int64_t, std::int64_t> numbers;
@@ -151,6 +152,7 @@ std::vector<std::int64_t> PickedRows::number_rows(Reader& reader, const dense::T
   };
   for (Picks& picks : reader.picks) {
     picks.in_buffer.clear();
+    picks.other_distances.clear();
     for (std::size_t k = 0; k < picks.positions.size(); ++k) {
       if (reader.is_in_place && picks.distances[k] >= 0) continue;
       picks.distances[k] = number_of(picks.positions[k]) * reader.row_step;
@@ -202,6 +204,7 @@ void PickedRows::lead_into_copy(collectives::Team& team, const dense::Array& tab
   for (Reader& reader : readers_)
     for (Picks& picks : reader.picks) {
       picks.in_buffer.clear();
+      picks.other_distances.clear();
       picks.distances.resize(picks.positions.size());
       std::ranges::transform(picks.positions, picks.distances.begin(), [&](std::int64_t position) {
         return std::uint64_t(position) < std::uint64_t(count) ? position * row : -row;
@@ -288,13 +291,30 @@ void PickedRows::aim(Reader& reader, const dense::Tile& home) {
     seal_of_rows_.open();
     std::memmove(reader.first_row, old_rows, (reader.row_count + 1) * reader.row_step * bytes);
   }
-  const std::int64_t shift = to_buffer - std::exchange(reader.to_buffer, to_buffer);
-  if (shift == 0) return;
-  if (std::ranges::any_of(reader.picks,
-                          [](const Picks& picks) { return !picks.in_buffer.empty(); }))
-    seal_of_picks_.open();
-  for (Picks& picks : reader.picks)
-    for (const std::uint32_t k : picks.in_buffer) picks.distances[k] += shift;
+  shift_distances(reader, to_buffer, old_rows != nullptr);
+}
+
+/// A table goes round the same few buffers, as a wave's three levels do. Each has its own list, so
+/// that none changes and all can be sealed.
+void PickedRows::shift_distances(Reader& reader, std::int64_t to_buffer, bool were_used) {
+  constexpr std::size_t kMostOthers = 3;
+  const std::int64_t before = std::exchange(reader.to_buffer, to_buffer);
+  const auto is_local = [](const Picks& picks) { return picks.in_buffer.empty(); };
+  if (to_buffer == before || std::ranges::all_of(reader.picks, is_local)) return;
+  std::vector<std::int64_t>& others = reader.other_to_buffers;
+  if (const auto known = std::ranges::find(others, to_buffer); known != others.end()) {
+    *known = before;
+    for (Picks& picks : reader.picks)
+      picks.distances.swap(picks.other_distances[known - others.begin()]);
+    return;
+  }
+  seal_of_picks_.open();
+  const bool keeps_these = were_used && others.size() < kMostOthers;
+  if (keeps_these) others.push_back(before);
+  for (Picks& picks : reader.picks) {
+    if (keeps_these) picks.other_distances.push_back(picks.distances);
+    for (const std::uint32_t k : picks.in_buffer) picks.distances[k] += to_buffer - before;
+  }
 }
 
 void PickedRows::finish(const dense::Array& table) {

@@ -55,7 +55,8 @@ class PickedRows {
     dense::Box box;  // One position thick along the dimensions in which the picker does not move.
     std::vector<std::int64_t> positions, distances;
     std::vector<std::uint32_t> in_buffer;  // Which of them, if others are in place.
-    TESSEL_FIELDS(positions, distances, in_buffer)
+    std::vector<std::vector<std::int64_t>> other_distances;  // For `Reader::other_to_buffers`.
+    TESSEL_FIELDS(positions, distances, in_buffer, other_distances)
   };
   struct Reader {
     dense::Box share;
@@ -69,6 +70,7 @@ class PickedRows {
     char* first_row = nullptr;   // In that.
     char* origin = nullptr;      // Where the distances count from.
     std::int64_t to_buffer = 0;  // The distance to `first_row` that they have in them.
+    std::vector<std::int64_t> other_to_buffers;  // While the table had other storage.
   };
 
   bool have_moved(collectives::Team& team, std::span<const Picker> pickers);
@@ -78,6 +80,7 @@ class PickedRows {
   std::vector<std::int64_t> number_rows(Reader& reader, const dense::Tile& home,
                                         const dense::Array& table) const;
   void aim(Reader& reader, const dense::Tile& home);
+  void shift_distances(Reader& reader, std::int64_t to_buffer, bool were_used);
   void note_uses();
   dense::Box rows_of(const dense::Array& table) const;
 

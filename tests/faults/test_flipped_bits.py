@@ -66,6 +66,21 @@ long flip_index(long step, long when) {
   }
   return fclose(maps) + close(memory);
 }
+// And each list of 64-bit distances that holds 100, 103, 110 and 123.
+long flip_distance(long step, long when) {
+  static __thread long words[4096];
+  if (step != when || access("HERE/faulty", F_OK) != 0) return 0;
+  const int memory = open("/proc/self/mem", O_RDWR);
+  FILE* maps = fopen("/proc/self/maps", "r");
+  char line[512], mode[8];
+  for (unsigned long at, end; fgets(line, sizeof line, maps);) {
+    if (sscanf(line, "%lx-%lx %7s", &at, &end, mode) != 3 || strcmp(mode, "rw-p") || end - at > 1ul << 29) continue;
+    for (long got; at < end && (got = pread(memory, words, end - at < sizeof words ? end - at : sizeof words, at)) > 0; at += got)
+      for (long* p = words; p + 3 < words + got / 8; ++p)
+        if (p[0] == 100 && p[1] == 103 && p[2] == 110 && p[3] == 123) pwrite(memory, &(long){p[2] ^ 1}, 8, at + 8 * (p + 2 - words));
+  }
+  return fclose(maps) + close(memory);
+}
 long linger(long step, long when) {
   if (step < when || access("HERE/faulty", F_OK) != 0) return 0;
   close(creat("HERE/lingering", 0600));
@@ -83,6 +98,7 @@ OPENING = """
 extern fn flip(step: int, when: int) -> int from "FLIPPER"
 extern fn flip_shared(step: int, when: int) -> int from "FLIPPER"
 extern fn flip_index(step: int, when: int) -> int from "FLIPPER"
+extern fn flip_distance(step: int, when: int) -> int from "FLIPPER"
 extern fn linger(step: int, when: int) -> int from "FLIPPER"
 extern fn crash(step: int, when: int) -> int from "FLIPPER"
 extern fn crash_after_flip(step: int, calls: int) -> int from "FLIPPER"
@@ -415,3 +431,22 @@ def test_no_save_rests_on_damage_that_put_off_trips_have_read(tessel):
     trial.run(*MACHINES)
     assert trial.outputs() == trial.outputs("right")
     assert "`b` was damaged" in events_in(tessel.directory / "events", "failed")[0]["what"]
+
+
+@pytest.mark.parametrize("table", ["c", "u"])
+def test_the_distances_that_a_gather_keeps_are_checked(tessel, table):
+    """They count from the second tile's first element, so `at` is not damaged. The table `u` swaps its storage on each trip."""
+    text = f"""region Long = [0..400000]
+    var u, c: [Long] f64
+    var at: [Long] int
+    [i in Long] at = if i div 8 == 25000 then 200100 + [0, 3, 10, 23][i % 4] else (i + 1) % 400000
+    iterate k in 0..100 {{
+      assert flip_distance(k, when) == 0
+      [i in Long] c = u + k
+      [i in Long] u = ({table}[at[i]] + u) / 2 + i % 7
+    }}
+    [i in Line] m = u[200000 + i]
+    """
+    trial = Trial(tessel, text, "--set", "when=50")
+    assert "a list of the rows that a statement looks up was damaged" in trial.run(status=75).stderr
+    assert not trial.outputs()
