@@ -1,6 +1,6 @@
 # Trying the rules that replaced the guesses
 
-Most earlier fixes had made new bugs, so each rule was tried on the real programs by a model that had not written it. Most trials took five to fifteen minutes, which is less than the half hour that was asked for.
+Most earlier fixes had made new bugs, so each rule was tried on the real programs by a model that had not written it. Most trials took five to fifteen minutes, which is less than the half hour that was asked for. [The last](#all-five-for-forty-minutes) took longer.
 
 | Rule | Tried | Found |
 |---|---|---|
@@ -111,3 +111,31 @@ A model that had not written that change read it. **It was less strict in two wa
 | Did the floor for accepted programs fall from 70% to 40%? | Only for the new kind, `generics`, where 50% to 66% are accepted. The older kinds keep 70%, and have 76% or more. But the checker could have refused a fifth of the programs that have one reading, unnoticed | `plain_generics` draws only those, and all must be accepted |
 | Is everything that was drawn still drawn? | No. A second record that is reached through a closure had gone from all generators, since it is refused. Only fixed cases would have seen it accepted with a wrong answer | `second_record_in_calls` draws it: refused, or right |
 | Do the old generators find a wrong answer? | None in 150 seeds each of `field_indices` and `second_record`, of which 95% are refused. The old `number_fields` cannot run, since its reference is refused | |
+
+## All five, for forty minutes
+
+A model that had written none of the rules gave each a seeded generator with an expectation of its own. The five ran side by side without a break, at low priority on a busy host, and were sharpened as they ran.
+So each had over half an hour by the clock, but they shared one tester's attention, and most of that went to the hashes. The build was 7ad0f636 until 13:30, 876da072 until 13:44, and then e7b0391b. The generators were not kept.
+
+| Rule | From, to | Tried | Result |
+|---|---|---|---|
+| `glob` | 13:19, 14:01 | 3,170 trees with links, hidden and non-ASCII names, and paths known early or late, against Python's `glob` | 2,783 were right twice (226 of them compiled), and 362 were refused by the rule. Five showed find 1. Twenty were the generator's mistakes |
+| Only forward | 13:20, 14:01 | 316 lives of up to six commands, in eight programs: changes, kills, stops, failures, removed outputs and changed inputs. Against NumPy, with the changes where `status` puts them | 293 were right (138 on one machine, 155 on two). In 15 a job without a save gave its directory to another input, as documented. Three showed find 6. Five were the generator's mistakes |
+| Records | 13:19, 14:01 | 6,070 generic functions with scans, masks, loops, `each`, closures and hidden totals, against NumPy on each field | 4,985 were right (199 compiled), and so were 666 gradients, by differences. Of the refused, 891 had an unnamed total, 90 a tuple over one region, and 104 derived a local function over the outer `R` |
+| Laws | 13:19, 14:01 | 2,610 reductions made of up to three of 21 parts, in 12 uses, on 8 kinds of data. Then a mutant in the same file, so that a cached verdict would show | No lawful one was refused or wrong; 93 were warned of. Of 2,539 mutants 2,219 were refused, 282 were right on their data, 37 were wrong with a warning, and one without: find 5 |
+| Hashes | 13:19, 14:01 | 1,325 flips, each in a random page that had not changed since an earlier step, in some 30 small programs and (from 13:31) in `tomography`, `wave` and `multigrid`. Against an undisturbed run | 952 changed nothing, 309 ended with 75, 60 recovered and one crashed. Three gave a wrong value with status 0: finds 2, 3 and 4 |
+
+Another 227 flips were aimed at derived data, which was found in memory by its name. Of those 154 ended with 75, 53 recovered, 10 crashed a worker, and 10 changed nothing.
+Sixteen of the 18 kinds were thus seen to be noticed. The other two, a copy of looked-up rows and a loop's excerpt, have tests. Only the random pages could find data that has no seal.
+
+| | Found, each with status 0 | Now |
+|---|---|---|
+| 1 | `?` and `[...]` matched a byte, so `K?LN.npy` left out `KÖLN.npy` | Mended, and then tried for half an hour |
+| 2 | The distances of a gather were never hashed if its table swapped its storage | [Mended for up to four buffers](checking-memory.md#two-gaps-that-a-later-trial-found), where 30 of 30 flips were noticed. With five or six, 14 of 20 still gave a wrong value. In sound memory 130 such gathers were right |
+| 3 | A constant small array is not hashed | The manual says so |
+| 4 | Nor are the finished rows of a history, such as `wave`'s seismogram, since the array changes on every trip | Not mended. It is the limit for arrays that keep changing |
+| 5 | A `combine` took its sum modulo 180 where `accumulate` took it modulo 360. The job's 120 elements reached 180 only all together | Not mended: trials are no proof |
+| 6 | A finished job on one machine replays in order to take a change. If it is stopped meanwhile, its log is shorter than before until it goes on | Not mended. The lines return, and the change comes at the right place |
+
+The 37 warnings are as the manual says: the elements came after a long loop, from a file that the job wrote, or through a kept state, and the fault does not show on some kind of made-up ones.
+The first gather converged to one value everywhere, which hid most flips in it. Find 2 showed as a difference of 3e-12 in one element.
