@@ -121,7 +121,7 @@ So each had over half an hour by the clock, but they shared one tester's attenti
 |---|---|---|---|
 | `glob` | 13:19, 14:01 | 3,170 trees with links, hidden and non-ASCII names, and paths known early or late, against Python's `glob` | 2,783 were right twice (226 of them compiled), and 362 were refused by the rule. Five showed find 1. Twenty were the generator's mistakes |
 | Only forward | 13:20, 14:01 | 316 lives of up to six commands, in eight programs: changes, kills, stops, failures, removed outputs and changed inputs. Against NumPy, with the changes where `status` puts them | 293 were right (138 on one machine, 155 on two). In 15 a job without a save gave its directory to another input, as documented. Three showed find 6. Five were the generator's mistakes |
-| Records | 13:19, 14:01 | 6,070 generic functions with scans, masks, loops, `each`, closures and hidden totals, against NumPy on each field | 4,985 were right (199 compiled), and so were 666 gradients, by differences. Of the refused, 891 had an unnamed total, 90 a tuple over one region, and 104 derived a local function over the outer `R` |
+| Records | 13:19, 14:01 | 6,070 generic functions with scans, masks, loops, `each`, closures and hidden totals, against NumPy on each field | 4,985 were right (199 compiled). In 666 of them the gradient, if finite, was also checked by differences. Of the refused, 891 had an unnamed total, 90 a tuple over one region, and 104 derived a local function over the outer `R` |
 | Laws | 13:19, 14:01 | 2,610 reductions made of up to three of 21 parts, in 12 uses, on 8 kinds of data. Then a mutant in the same file, so that a cached verdict would show | No lawful one was refused or wrong; 93 were warned of. Of 2,539 mutants 2,219 were refused, 282 were right on their data, 37 were wrong with a warning, and one without: find 5 |
 | Hashes | 13:19, 14:01 | 1,325 flips, each in a random page that had not changed since an earlier step, in some 30 small programs and (from 13:31) in `tomography`, `wave` and `multigrid`. Against an undisturbed run | 952 changed nothing, 309 ended with 75, 60 recovered and one crashed. Three gave a wrong value with status 0: finds 2, 3 and 4 |
 
@@ -131,7 +131,7 @@ Sixteen of the 18 kinds were thus seen to be noticed. The other two, a copy of l
 | | Found, each with status 0 | Now |
 |---|---|---|
 | 1 | `?` and `[...]` matched a byte, so `K?LN.npy` left out `KÖLN.npy` | Mended, and then tried for half an hour |
-| 2 | The distances of a gather were never hashed if its table swapped its storage | [Mended for up to four buffers](checking-memory.md#two-gaps-that-a-later-trial-found), where 30 of 30 flips were noticed. With five or six, 14 of 20 still gave a wrong value. In sound memory 130 such gathers were right |
+| 2 | The distances of a gather were never hashed if its table swapped its storage | [Mended for up to four buffers](checking-memory.md#two-gaps-that-a-later-trial-found), where 30 of 30 flips were noticed. With five or six, 14 of 20 still gave a wrong value. In sound memory all 50 were right |
 | 3 | A constant small array is not hashed | The manual says so |
 | 4 | Nor are the finished rows of a history, such as `wave`'s seismogram, since the array changes on every trip | Not mended. It is the limit for arrays that keep changing |
 | 5 | A `combine` took its sum modulo 180 where `accumulate` took it modulo 360. The job's 120 elements reached 180 only all together | Not mended: trials are no proof |
