@@ -450,3 +450,27 @@ def test_the_distances_that_a_gather_keeps_are_checked(tessel, table):
     trial = Trial(tessel, text, "--set", "when=50")
     assert "a list of the rows that a statement looks up was damaged" in trial.run(status=75).stderr
     assert not trial.outputs()
+
+
+UNHASHED = pytest.mark.xfail(strict=True, reason="journal/bugs/gather_from_five_buffers_is_not_hashed.md")
+
+
+@pytest.mark.parametrize("levels", [3, pytest.param(6, marks=UNHASHED)])
+def test_so_are_those_into_a_table_that_goes_round_several_buffers(tessel, levels):
+    names = [f"u{level}" for level in range(levels)]
+    text = f"""region Long = [0..400000]
+    var {", ".join(names)}: [Long] f64
+    var at: [Long] int
+    [i in Long] at = if i div 8 == 25000 then 200100 + [0, 3, 10, 23][i % 4] else (i + 1) % 400000
+    iterate k in 0..100 {{
+      assert flip_distance(k, when) == 0
+      var next: [Long] f64
+      [i in Long] next = (u0[at[i]] + {" + ".join(names)}) / 8 + i % 7
+      {"; ".join(f"u{level} = u{level - 1}" for level in range(levels - 1, 0, -1))}
+      u0 = next
+    }}
+    [i in Line] m = u0[200000 + i]
+    """
+    trial = Trial(tessel, text)
+    for when in range(50, 51 + levels):  # Once for each buffer, since some may have a seal by chance.
+        assert "was damaged" in trial.run("--set", f"when={when}", status=75).stderr
