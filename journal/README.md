@@ -218,6 +218,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [The main job after 0.3.0](the-main-job-after-0.3.0.md) | No faster: 0.80 of MPI's time against 0.74, and worse on `latency` and `skew` |
 | [The main job with replay](the-main-job-with-replay.md) | 0.74 of MPI's time, as 0.3.0 has, and 1.78 of the twins' for twenty-one programs. Both miss their targets |
 | [The main job in three spellings](the-main-job-in-three-spellings.md) | 0.68 of MPI's time, within 0.3.0's range; 0.78 through `cgls`. The textbook's form on `grid`, and one process, still lose to MPI |
+| [The main job at 0.4.0](the-main-job-at-0.4.0.md) | Whole runs take 0.68 of MPI's time, against 0.76 for 0.3.0 and a target of 0.62. Three shapes gained; `skew`, the worst at 0.72, did not measurably |
 | [The kernels against the hardware](main-job-roofline.md) | They run at the speed of memory. Where `skew`'s regression was, and why the example keeps two loops |
 | [What the fixes cost](what-the-fixes-cost.md) | The fixes before release 0.1.0 slowed the main job from 0.71 of MPI's time to 0.76, and later somewhat more |
 | [The yardstick's earlier figures](earlier-rivals.md) | Earlier builds, the former MPI solver and PETSc |

@@ -4,6 +4,9 @@ Every figure is Tessel's wall time over the rival's, from runs made in turn on a
 median first and the range after. Their load comes and goes, so only such ratios mean anything.
 
 ## Now
+Whole runs take 0.68 of MPI's time in the geometric mean, and 0.72 in the worst shape: see [the main job at 0.4.0](the-main-job-at-0.4.0.md). What follows is older.
+
+## At 0.2.0
 `versus.py --checkpoints` at 8664b6bc, over all 8,000 iterations, on 32 processes of a Zen 3 EPYC, with seeds 440100 to 440102. Every answer passed the checker.
 
 | | `grid` | `rays` | `latency` | `skew` |
