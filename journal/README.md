@@ -249,6 +249,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Checking the promises after 0.3.0](checking-the-promises-after-0.3.0.md) | Reading found two wrong answers, and random faults one loss. After their fixes, 124 fresh seeds gave no wrong result |
 | [Checking the promises once workers survive](checking-the-survivors.md) | Random faults gave no wrong result. Reading found that shortcuts could lose over 50 iterations, and barred a mended input |
 | [Checking the promises once saves go without a record](checking-saves-without-a-record.md) | Torn saves, stand-ins and 276 seeds broke no promise. Reading found that `verify` could hide rot, and two looser tests |
+| [Checking the promises of 0.4.0](checking-0.4.0.md) | 301 fresh seeds on the final source, with lost racks, relays and one run of 1,000 processes, broke no promise |
 | [The bugs, by cause](bugs/README.md) | One file for each, and why the old tests missed each kind |
 | [Trying put-off trips](trying-put-off-trips.md) | An independent trial of the last speed changes: a crash, and a save that could rest on a flipped bit; both mended |
 | [Trying the loops and gradients](trying-the-loops-and-gradients.md) | An independent trial of bands, windows, recurrences, derivatives and catalogues: two wrong answers, both mended |
