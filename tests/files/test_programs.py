@@ -10,7 +10,7 @@ import scipy.io
 import scipy.sparse as sp
 import segyio
 
-from support import events_in, files_in
+from support import SANITIZED, events_in, files_in
 
 
 def save_hdf5(path, array):
@@ -101,6 +101,8 @@ output x
 
 @pytest.mark.parametrize("name", ["scratch.npy", "scratch.h5:a"])
 def test_a_file_that_the_job_wrote_is_read_as_it_was_after_a_recovery(tessel, name):
+    if SANITIZED and ".h5" in name:
+        pytest.skip("it starts 1,500 processes for HDF5, and a sanitized one is slow to start")
     run = ["run", tessel.write(READS_BACK), "--set", f"name={name}"]
     tessel(*run, "--interpret", "--output", "expected")
     job = tessel.start(*run, "-n", 4, "--simulate-machines", 2, "--job", "job", "--output", "found", "--events", "events")
