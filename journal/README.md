@@ -262,6 +262,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Searching the restructured code](searching-the-restructured-code.md) | The searches were not dry, and checks of fixes again found more |
 | [A third search](a-third-search.md) | Three guesses at what a user means made most of the new bugs. The sanitizers found no race or bad address |
 | [A fourth search](a-fourth-search.md) | Look-ups, joint loops, replays and rounds gave no wrong answer. Reading found a crash that a gap in the tests had hidden |
+| [The sanitizers, before 0.4.0](sanitizers.md) | No report in Tessel, on two thirds of the suite. TSan had never seen a worker survive |
 | Leads about [the language](leads-about-the-language.md) and [stored jobs](leads-on-stored-jobs.md) | Each suspicion, with its verdict |
 | Releases [0.2.0](release-0.2.0.md) and [0.3.0](release-0.3.0.md) | Each wrong result that they mended, and each change of behaviour |
 | [Fuzzing the readers](fuzzing-the-readers.md) | Our own parsers, under ASan and UBSan |
