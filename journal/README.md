@@ -229,6 +229,7 @@ A program's **twin** is the same computation in C++ or MPI, written for comparis
 | [Twenty new programs](twenty-new-programs.md) | When first run they took over twice as long as their OpenMP twins; ten causes, ranked |
 | [Twelve fresh programs](twelve-fresh-programs.md) | When first run they took 3.5 times as long as their OpenMP twins, mostly in look-ups and sorts |
 | [The programs after one sweep](programs-after-one-sweep.md) | 1.63 of the twins' time for twenty-one programs, and 2.01 for the twelve studies. Both miss their targets |
+| [Twelve more programs](twelve-more-programs.md) | When first run they took 2.76 times as long as their OpenMP twins, and the worst 11. The target was 1.4 and 3 |
 | [A finder of cliffs](the-cliff-finder.md) | Random chains of tasks with generated twins; all sixteen are flagged by counts |
 | [Combinations at 0.3.0](combinations-at-0.3.0.md) | Twenty-one programs and twenty summaries beside their twins, before loops were in the IR |
 | [Other figures at 0.2.0](figures-at-0.2.0.md) | Reductions, the parts of an inversion, and ten untuned programs, against their twins |
