@@ -65,7 +65,7 @@ A trial is a scratch copy with one thing changed, and gives the best of five run
 | `ion_channel` | The reduction has 98%. **The `assert` that states its precondition, as the manual advises, doubles its time:** without it 6.1 s became 2.8. The twin also skips the two zeros of the matrix | "In lanes that keep index order"; no warning |
 | `double_differences` | The transposed product, two scatters over `[Pairs, Unknowns]`, has 68%, and the gather 24%. The twin does both in one pass, with four numbers at a time | It names the scatter as taking one index at a time |
 
-`explain` gave no warning of a slow spelling for any of the twelve. In three of them the twin's author saved arithmetic that the program asks for, as a writer of C++ would; the other causes are Tessel's own.
+`explain` gave no warning of a slow spelling for any of the twelve. In four of them the twin's author saved arithmetic that the program asks for, as a writer of C++ would; the other causes are Tessel's own.
 Reductions by key did best: `telemetry_gaps` and `tide_constituents`, with skewed keys and states of their own, are within 1.3 to 1.6.
 None of the causes was mended, since the source was already frozen for the release.
 
@@ -73,7 +73,7 @@ None of the causes was mended, since the source was already frozen for the relea
 
 - It gives the rule by which a loop in a block runs in step, but not that a tally, `absorbed[layer] += ...`, thereby costs a Monte Carlo walk two rounds a trip, nor what to write instead.
 - It recommends an `assert` in `accumulate`, and "Your own reductions" does not say what that costs.
-- It says that a gather fetches just what it reads. A strided read with an offset, `wind[m, 8 * s + 4]`, wants an eighth of the array, and eight times that was sent.
+- It says that a gather fetches just what it reads. A strided read with an offset, `wind[m, 8 * s + 4]`, wants an eighth of the array, and seven times that was sent.
 - It does not say whether a window's sum shares work between neighbours.
 
 ## The other runs
