@@ -4,7 +4,7 @@
 
 **Outcome.** Four small changes, none of which changes a bit. By their parts we expect 0.93 to 0.95 of the old time on `skew` and `rays`, and 0.97 on `latency`; **that was not measured as a whole. One process still loses.**
 
-Times are from 32 processes as two simulated machines, without checkpoints, on a virtual machine with 32 hardware threads of a Zen 3. There were two sessions on it. The first was quiet.
+Times are from 32 processes as two simulated machines, without checkpoints, on a virtual machine with 32 hardware threads of a Zen 3. There were two sittings on it. The first was quiet.
 In the second, other tenants made iterations up to 15 times as long, and only its last few seconds are of any use. The yardstick's checker was not run on these runs.
 
 ## Where an iteration goes
@@ -47,7 +47,7 @@ The nonzeros are half of the bytes, and are not wanted again before everything e
 **When.** A matrix that fits the caches would be read from memory each time, and what such a prefetch does is up to the processor. So it is done only if the machine's share is over 3 MB for each hardware thread, workers have over half of the threads,
 and the processor is of Zen 3's family. On one process of a busy Zen 5 it took 1.07 and 1.02. On 8 processes of the disturbed Zen 3 it took 1.03 (`skew`) and 0.97 (`rays`).
 Letting the clock choose, as for [replays](replay.md), would serve every processor, but a trial of a few iterations cannot see 3%.
-The trial had two copies of each loop. What landed has a branch in one, and **its only timing was in the disturbed session,** where it took 1.00.
+The trial had two copies of each loop. What landed has a branch in one, and **its only timing was in the disturbed sitting,** where it took 1.00.
 With streaming off, that branch cost the two products of `latency` 3 to 11% on one process, in five pairs of six. So only the loops `along` have it, which leaves about 0.4% of that job.
 
 ## The histogram
@@ -57,11 +57,11 @@ On `skew` a page has 25. Bins that had half of their pages travelled whole: 21 M
 A table cannot know that from its first block, but the next use can. **If a table set up more than two states for each element, the tile sorts its elements next time,** and tries the table again at every 64th use.
 That needs an exact reduction, since a resumed job would choose otherwise. It also needs four keys for each element, which leaves the larger tiles of `grid` as they were; `grid` was not timed.
 
-Microseconds for the mean worker and the slowest, in the second session; one run of each, with 6 histograms on `skew` and 18 on `latency`. [patches/switches-of-the-histogram.patch](patches/switches-of-the-histogram.patch) has the switches.
+Microseconds for the mean worker and the slowest, in the second sitting; one run of each, with 6 histograms on `skew` and 18 on `latency`. [patches/switches-of-the-histogram.patch](patches/switches-of-the-histogram.patch) has the switches.
 
 | | Taking the elements | Cutting the pieces | The whole iteration |
 |---|---|---|---|
-| `latency`, before | 139; 275 | 183; 397 | 2,029, and 1,077 in the quiet session |
+| `latency`, before | 139; 275 | 183; 397 | 2,029, and 1,077 in the quiet sitting |
 | **Sorted** | 45; 83 | 76; 108 | 839 |
 | And no merging on the way | 41; 62 | 75; 110 | 1,281 |
 | `skew`, before | 1,085; 4,950 | 560; 3,427 | Disturbed |
